@@ -10,9 +10,9 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The last page of each reader that sends no epoch, in an inbox that was numbered anew after a
- * restore. Such a reader can only be within its last page, so a seq outside all of them may be from
- * before the restore. The state loop owns it.
+ * Where readers can be, in an inbox that was numbered anew after a restore: within a reader's last
+ * page, or at the end of any page. Another seq may be from before the restore. The state loop owns
+ * it.
  */
 final class ReaderPlaces {
   /** With more readers, the one that has been idle longest is forgotten, and will be sent back. */
@@ -33,6 +33,7 @@ final class ReaderPlaces {
 
   /** Starts with no readers, as the inbox's new answers get their numbers. */
   void begin(byte[] inbox) {
+    forget(inbox);
     store.put(key(inbox), new byte[0]);
   }
 
@@ -41,11 +42,15 @@ final class ReaderPlaces {
   }
 
   void forget(byte[] inbox) {
-    store.delete(key(inbox));
+    if (areKept(inbox)) {
+      store.delete(key(inbox));
+      store.deletePrefix(ends(inbox).toBytes());
+    }
   }
 
   boolean hasReaderAt(byte[] inbox, long seq) {
-    return spans(inbox).stream().anyMatch(span -> span.has(seq));
+    return spans(inbox).stream().anyMatch(span -> span.has(seq))
+        || store.get(ends(inbox).u64(seq).toBytes()) != null;
   }
 
   /** Whether {@link #note} would change anything. */
@@ -60,6 +65,7 @@ final class ReaderPlaces {
       moved(spans(inbox), after, through)
           .forEach(span -> row.varint(span.after).varint(span.through));
       store.put(key(inbox), row.toBytes());
+      store.put(ends(inbox).u64(through).toBytes(), new byte[0]);
     }
   }
 
@@ -91,6 +97,10 @@ final class ReaderPlaces {
       spans.add(new Span(in.varint(), in.varint()));
     }
     return spans;
+  }
+
+  private static ByteWriter ends(byte[] inbox) {
+    return TicketTable.PAGE_ENDS.key().sized(inbox);
   }
 
   private static byte[] key(byte[] inbox) {

@@ -42,7 +42,9 @@ enum TicketTable {
   /** For each table of counts, a queue of its {@link RecentCounts}. */
   RECENT_COUNTS(23),
   /** Inbox, to its {@link ReaderPlaces}. */
-  READERS(24);
+  READERS(24),
+  /** Inbox and the last seq of a page, for its {@link ReaderPlaces}. */
+  PAGE_ENDS(25);
 
   private final int code;
 

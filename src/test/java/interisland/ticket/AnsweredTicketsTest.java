@@ -426,10 +426,10 @@ class AnsweredTicketsTest {
   void aSecondReaderWithNoEpochIsSentBackThoughTheFirstHasReadOn(@TempDir Path folder) {
     answer(2);
     restore(2);
-    for (int seq = 2; seq < 7; seq++) {
-      answer(1);
-      assertThat(read(seq)).hasSize(1);
-    }
+    answer(2);
+    assertThat(read(2)).hasSize(2);
+    answer(3);
+    assertThat(read(4)).hasSize(3);
     assertThat(read(7)).isEmpty();
     answer(2);
     mars.replica.restart(folder);
@@ -444,7 +444,21 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  void soItIsIfTheFirstSendsItsEpoch() {
+  void aLoneReaderWithNoEpochMayGoBackToTheEndOfAnyPage() {
+    restore(2);
+    assertSentBack(() -> read(20), 0, 0);
+    for (int seq = 0; seq < 9; seq += 3) {
+      answer(3);
+      assertThat(read(seq)).hasSize(3);
+    }
+    for (int saved : List.of(6, 3, 0)) {
+      assertThat(read(9)).isEmpty();
+      assertThat(read(saved)).hasSize(9 - saved);
+    }
+  }
+
+  @Test
+  void aSecondReaderIsSentBackIfOnlyTheFirstSendsItsEpoch() {
     restore(2);
     answer(5);
     assertThat(read(0, 0).slips()).hasSize(5);

@@ -127,6 +127,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private @Nullable Objections objections;
 
   private boolean closed;
+  private boolean checkpointFails;
+
+  /** A process that has had nothing to do with a leader has no floor that it could lose. */
+  private boolean metLeader;
 
   /** Whether damage has been met since the folder began. */
   private boolean damagedBefore;
@@ -272,6 +276,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   void toLeader(PeerMessage message) {
     Member to = leader != null ? leader : peers.claimedLeader();
+    metLeader |= to != null;
     if (self.equals(to)) {
       guarded(() -> router.handle(self, message));
     } else if (to != null) {
@@ -377,6 +382,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       leader = driver.leader();
       leadsFrom = driver.isLeader() ? driver.last() : Long.MAX_VALUE;
       if (leader != null) {
+        metLeader = true;
         LOG.info("{} leads in term {}", leader.name(), term);
         if (objections != null) {
           objections = null;
@@ -423,7 +429,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void outdated(String why) {
-    floors.lose();
+    if (metLeader) {
+      floors.lose();
+    }
     distrust(why);
   }
 
@@ -521,6 +529,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
           applier.published(published);
           checkpoints.add(published, logBytes);
           NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
+          checkpointFails = false;
           space.trimLog(log, raft);
         });
   }
@@ -534,6 +543,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void checkpointFailed(RuntimeException cause) {
+    checkpointFails = true;
     NodeAlarm.CHECKPOINT_FAILED.raise(alarms, self, cause.getMessage());
     checkpoints.failWaiters(
         cause instanceof DamagedException
@@ -595,10 +605,15 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void switchIfDue(RaftDriver driver) {
-    boolean fit = astray == null && !comparer.isDisputed() && !standing.ownDiskNearlyFull();
+    boolean fit =
+        astray == null
+            && !comparer.isDisputed()
+            && !standing.ownDiskNearlyFull()
+            && !checkpointFails
+            && programs.newestTakesPeers().getAsBoolean();
     formats.tick(driver.voters(), proposer.isCurrent(), fit);
     if (leads()) {
-      formats.proposeIfReady(driver);
+      formats.proposeIfReady(driver, applier.store());
     } else if (isAnothers(checkpoints.format()) && formats.isOwnTurn(driver.voters())) {
       handOver(checkpoints.format());
     }
@@ -607,6 +622,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** A format that no program of the package knows is left for the machine to refuse. */
   private boolean isAnothers(int format) {
     return format != programs.own() && format <= programs.newest();
+  }
+
+  @Override
+  public void offered(PeerMessage.Offer offer) {
+    int format = Checkpoint.formatOf(offer.manifest());
+    if (condition == Condition.RECOVERING && format > programs.own() && isAnothers(format)) {
+      // A refill follows its island's rules. The mark keeps that program from handing back.
+      data.distrust();
+      handOver(format);
+    } else {
+      catchUp.offered(offer);
+    }
   }
 
   private void handOver(int format) {
@@ -763,5 +790,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         leader,
         applier.applied(),
         ReplicatedMachine.NEWEST_FORMAT);
+    if (standing.isUnlisted()) {
+      readers.strand();
+    }
   }
 }

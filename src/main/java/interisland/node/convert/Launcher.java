@@ -35,6 +35,11 @@ public enum Launcher {
         : DataFolder.formatOf(data).map(Launcher::ofFormat).filter(owner -> owner != NEWEST);
   }
 
+  /** The same for a node. This program refills a folder of format 5 that is known to be old. */
+  public static Optional<Launcher> earlierRunnerOf(Path data) {
+    return earlierOwnerOf(data).filter(owner -> owner != LAST_0_5 || !DataFolder.isRefuted(data));
+  }
+
   /** Runs a command line in this process's place. It returns only by throwing. */
   public void handOver(String... arguments) throws IOException {
     Exec.replaceWith(command(arguments));

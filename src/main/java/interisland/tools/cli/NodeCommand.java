@@ -4,6 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
+import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.Launcher;
 import interisland.node.recovery.NewSiteMark;
@@ -54,7 +55,14 @@ final class NodeCommand implements Callable<Integer> {
 
   static int run(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
-    Optional<Launcher> owner = Launcher.earlierOwnerOf(config.data());
+    Optional<Launcher> owner = Launcher.earlierRunnerOf(config.data());
+    if (owner.equals(Optional.of(Launcher.LAST_0_4))) {
+      // That program would let its island switch, and the members could then not connect.
+      Optional<String> fault = config.gateway().flatMap(GatewayConfig::certificateFault);
+      if (fault.isPresent()) {
+        throw Refusal.invalid(fault.get() + ". Until then, run the earlier package");
+      }
+    }
     if (owner.isPresent()) {
       return Main.handOverTo(owner.get());
     }

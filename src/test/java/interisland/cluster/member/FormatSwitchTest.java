@@ -3,6 +3,7 @@ package interisland.cluster.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.MemoryDisk;
+import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.SimulatedIsland.Node;
 import java.util.ArrayList;
@@ -51,6 +52,36 @@ class FormatSwitchTest {
   }
 
   @Test
+  void theSwitchWaitsWhileTheLaterProgramWouldRefuseAPeer() {
+    SimulatedIsland island = installed(3);
+    island.nodes.getLast().newestTakesPeers = false;
+    island.run(60_000);
+    assertThat(island.nodes).allMatch(node -> node.format == OLD && node.serves());
+    island.nodes.getLast().newestTakesPeers = true;
+    awaitSwitch(island);
+  }
+
+  @Test
+  void aFolderFromBeforeTheSwitchIsRefilledByTheLaterProgram() {
+    SimulatedIsland island = new SimulatedIsland(1, 3);
+    island.assertConverges();
+    Node node = island.nodes.getLast();
+    MemoryDisk before = node.disk;
+    node.restartOn(new MemoryDisk());
+    island.await("the refill", node::serves, 20_000);
+    island.nodes.forEach(FormatSwitchTest::install);
+    awaitSwitch(island);
+
+    node.format = OLD;
+    node.restartOn(before);
+    island.await("the hand-over", () -> node.format == NEW, 20_000);
+    node.kill();
+    assertThat(DataFolder.ofStopped(node.disk).newestCheckpoint().format()).isEqualTo(OLD);
+    node.start();
+    awaitSwitch(island);
+  }
+
+  @Test
   void membersChangeProgramsOneAtATime() {
     SimulatedIsland island = installed(5);
     List<Node> changed = new ArrayList<>();
@@ -68,7 +99,7 @@ class FormatSwitchTest {
     Node first = island.nodes.getFirst();
     island.await("the first turn", () -> first.format == NEW, 20_000);
     first.kill();
-    island.await("the last turn", () -> island.nodes.getLast().format == NEW, 70_000);
+    island.await("the last turn", () -> island.nodes.getLast().format == NEW, 15_000);
     island.assertConverges();
     island.write(island.leader(), 1);
   }
@@ -88,6 +119,29 @@ class FormatSwitchTest {
     emptied.format = OLD;
     emptied.restartOn(new MemoryDisk());
     awaitSwitch(island);
+  }
+
+  @Test
+  void aReplacementOfTheLastOldMemberByAnotherSetsOffNoSwitch() {
+    SimulatedIsland island = new SimulatedIsland(1, 3);
+    island.assertConverges();
+    island.nodes.subList(0, 2).forEach(FormatSwitchTest::install);
+    island.run(10_000);
+    Node lost = island.nodes.getLast();
+    lost.kill();
+    island.run(5000);
+    Node spare = island.newNode();
+    spare.start();
+    island.run(5000);
+    // Readers that are slow to show the removal hold the addition back.
+    island.shown = island.leader().log.status().voters();
+    var replaced = island.leader().log.replace(lost.member.name(), spare.member);
+    island.run(3000);
+    island.shown = null;
+    assertThat(island.nodes).allMatch(node -> node.format == OLD);
+    assertThat(island.await(replaced)).contains(spare.member);
+    island.run(10_000);
+    assertThat(island.nodes).allMatch(node -> node.format == OLD);
   }
 
   private static SimulatedIsland installed(int size) {
