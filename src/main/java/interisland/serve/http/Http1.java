@@ -21,7 +21,7 @@ final class Http1 extends HttpConnectionFactory {
         new HttpConnection(getHttpConfiguration(), connector, socket) {
           private final AtomicInteger readsDue = new AtomicInteger();
 
-          /**
+          /*
            * Reads on one thread at a time. Jetty refuses a bad request on another thread, which
            * then reads again, perhaps before this one has let go of the buffer. Both would give it
            * back to the pool.
