@@ -763,7 +763,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | K11. A zone is moved with an export taken before the old origin stopped taking updates. The updates since that export are lost when the old zone is removed, unless the operator loads a last export. | fixed | [notes](bugs/k11-removal-after-a-stale-export.md) |
 | K12. An island is formed again without `--rebuilt`, and acknowledges updates until it hears a neighbour. The runbook's ways on by a restore of the earlier backup, by another island's export or by rebuilding lose those updates. | fixed by [resume](resume.md) | [notes](bugs/k12-formed-again-before-a-neighbour-is-heard.md) |
 | K13. A hub is lost before its report of a new subscriber has left (up to 30 s), or it or its upstream runs version 0.2. The origin may lack that island's history and sends a full copy, so serials are skipped with no operator's order. | fixed: `hub_lost_before_its_report_skips_serials` |  |
-| K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | open; no fix is known | [notes](bugs/k14-hub-gives-up-zone.md) |
+| K14. A new plan takes away the islands for which a hub held a zone, and a later plan brings them back. The hub counts as a new subscriber and takes a copy, which skips serials. | fixed | [notes](bugs/hub_without_islands_skips_serials.md) |
 | K15. A zone stops at a subscriber whose origin runs version 0.2, and `refill --retry` is ordered late. The history may be gone, so a full copy comes and serials are skipped. | open; [a fix is left to try](limits-without-a-fix.md#a-fix-is-left-to-try) |  |
 | K16. A followed primary replies with the whole zone in place of its changes. The serials in between never reach any island. | [no fix is known](limits-without-a-fix.md) |  |
 | K17. A fetched or preloaded name goes unused for 38 to 45 days, or a resolver's name keeps failing or is pushed out at `--max-names`. It is dropped, and the next lookup misses, even during a blackout. | fixed for a failing name; the rest is documented |  |

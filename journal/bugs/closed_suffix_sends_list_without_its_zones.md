@@ -11,3 +11,7 @@ It has no script. Found by the independent check of the fixes of leaks and right
 **Test.** `LostHidesTest.theSuffixIsClosedIfNoMorePatternsFit`.
 
 **Cost.** The feed of the island's other suffixes waits too.
+
+## What an independent check then tried
+
+An independent check had a report close one of two suffixes. No list left, and after a restart and `publish --suffix` the adoption lost nothing. Neither the alarm nor `resume` said that the other suffix waited too (`closed_suffix_holds_other_suffixes`).

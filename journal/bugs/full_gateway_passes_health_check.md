@@ -13,3 +13,7 @@ Script: `full_gateway_passes_health_check`. Found by the independent check of th
 **Tests.** `FailoverTest.aNodeThatStaysBehindFailsItsHealthCheckAloneUntilItIsLevel` and `aNodeThatLacksAViewWhichWillNotComeFailsItsHealthCheckAtOnce` failed without the fix. `aNodeThatTrailsALongDrainByFourSecondsPassesItsHealthCheckThroughout` guards against flapping.
 
 **Cost.** The address leaves a gateway that could still pass UDP queries on. One that falls behind gradually is noticed up to 5 s late, since one floor is timed at a time.
+
+## What an independent check then tried
+
+An independent check polled three gateways under updates. None gave 503 through two transactions of 200,000 records, a pause of 7 s or the leader's death. A gateway whose disk filled failed after 5 s and passed a second after it had room; with all three disks full, only the one that refused lookups failed. In a drain of 800,000 records, a gateway that was stopped for four fifths of the time failed once, for 7 s, and the others never did.

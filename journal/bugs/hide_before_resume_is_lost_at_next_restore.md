@@ -13,3 +13,7 @@ Script: `hide_before_resume_is_lost_at_next_restore`. Found by the independent c
 **Cost.** A row for each listed zone at each restore, and a question at an adoption that drops zones. If the number is not in the backup and the origin is lost before it answers, no neighbour has seen the order.
 
 **Rejected.** The question alone: a neighbour may adopt while the link is down.
+
+## What an independent check then tried
+
+An independent check lost the origin again before its `resume`, and before the neighbour's adoption, and also hid a zone that the backup lacked. The zone stayed hidden each time, and one that was hidden and then published was not hidden again. An origin at 0.5.0 went on feeding a newer neighbour whose adoption had dropped zones.

@@ -9,3 +9,7 @@ It has no script. Found by the independent check of the fixes of leaks and right
 **Fix.** It also looks for the wildcard at the closest name that exists, unless another zone lies between, and for published zones below the pattern.
 
 **Test.** `OrderReachIT.hideAlsoNamesAWildcardsZoneAndAZoneBelowAHiddenOne`.
+
+## What an independent check then tried
+
+An independent check only read this change. It saw no fault.

@@ -13,3 +13,7 @@ Script: `lone_reader_is_sent_back_after_its_crash`. Found by the independent che
 **Cost.** A row for each page, and a second reader is caught less often. A reader that reads ahead, and saves its place in the middle of an earlier page, is still sent back unless it sends `epoch`.
 
 **Rejected.** Keeping the last real page fails a reader that saves its place after several pages. Undoing the first fix was tried, and let the second reader miss answers again.
+
+## What an independent check then tried
+
+An independent check had a lone reader read three pages, and go back to the end of the first. That worked if each page had all the answers so far. If the page had been cut short by its size or by memory, the reader got a false 409 (`end_of_shortened_page_is_refused`).

@@ -11,3 +11,7 @@ Script: `named_resume_does_not_narrow_saved_all`. Found by the independent check
 **Test.** `OwnSuffixesTest.aListOfNamesReplacesTheSavedOrder`, and the one after it.
 
 **Cost.** Two saved lists no longer add up. `resume` shows the names of the first as left out.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The suffix that the later order omitted went on waiting.

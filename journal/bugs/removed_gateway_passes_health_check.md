@@ -11,3 +11,7 @@ Script: `removed_gateway_passes_health_check`. Found by the independent check of
 **Test.** `LeaderCutTest.aGatewayThatWasRemovedWhileCutOffFailsItsHealthCheck`.
 
 **Cost.** Nothing.
+
+## What an independent check then tried
+
+An independent check ran the script. The removed gateway gave 503 at every try, and refused lookups in all three ways.

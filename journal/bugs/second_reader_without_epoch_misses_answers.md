@@ -22,3 +22,7 @@ No rule serves every reader. The script's calls are `after=5`, `0`, `30` and `20
 ## What an independent check then tried
 
 An independent check ran a lone reader without `epoch` through a restore, and through a restore under 0.5.0 followed by the upgrade. It got every answer in both. The fix caused one bug: a reader that has read to the empty page, and starts again from the place before its last answers, gets a second 409. It then handled 20 answers twice, which it does not under 0.5.0.
+
+## What an independent check then tried
+
+An independent check read the rule, whose commands depend only on replicated state. The island notes the end of the tickets that it collects, which may lie past the page that it sends.

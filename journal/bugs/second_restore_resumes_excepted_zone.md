@@ -9,3 +9,7 @@ Script: `second_restore_resumes_excepted_zone`. Found by the independent check o
 **Fix.** The names that were left out, also by a saved order, are among those that await one.
 
 **Test.** `OwnSuffixesTest.aNameBelowASuffixStaysLeftOutThroughFurtherRestores`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes. A zone that 0.5.0 had left out also stayed out when the new package restored that version's backup.

@@ -13,3 +13,7 @@ Script: `small_site_cannot_read_inbox`. Found by the independent check of the cl
 **Test.** `ApiServerTest.anInboxPageEndsWhereTheMemoryDoes`. Its first heaps, of 24 to 36 MiB, were too small for one answer to fit an address's share. It now uses 64 and 80 MiB.
 
 **Cost.** Smaller pages on small gateways. After one answer that is larger than the share, the next call may still get a passing 429. By reading, one that is larger than an eighth of the heap is still refused everywhere, and a reader must step over it with `after`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes. On a gateway of 256 MiB, 900 answers of eight addresses came in pages of 753 and 147. After a restore, the end of such a shortened page was not taken as a reader's place (`end_of_shortened_page_is_refused`).

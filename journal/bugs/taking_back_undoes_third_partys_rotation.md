@@ -13,3 +13,7 @@ Script: `taking_back_undoes_third_partys_rotation`. Found by the independent che
 **Tests.** In `OrdersTest`: `anExportUndoesNoLaterRotation`, `anExportUndoesNoLaterRemoval`, `olderKeysAreTakenOnlyFromAFileOfThatPartyAlone` and `anAuthorityOutbidsNoRotationOfAPartyWhoseKeysItLeaves`. All failed without the fix.
 
 **Cost.** When the only authority is taken back, its key gets no new version. A party that knows a later version than the exporting neighbour then needs the single entry.
+
+## What an independent check then tried
+
+An independent check ran the script, which passes. It also took back a sole authority that was restored from before its own rotation, through one neighbour to a third island, and names were fetched both ways. A restored island's whole export was refused at the authority, with advice to give the single entry. By reading, `party add` prints "Entered" for a party that it passed over too.

@@ -7,3 +7,7 @@ KT2. Found in [the trial of fewer stamps](../idle-sites.md#what-holds-the-branch
 **The cost of a join.** `FleetTest.aJoinUnderHeadquartersOwnSuffixCostsTheSameInAnyFleet` counted 368 bytes against 297 on two of twelve seeds. Headquarters gathers acknowledgements for up to 0.5 s, and a site repeated its own sooner. A site now allows for the gathering. The test keeps its seed, and adds one that failed.
 
 **Cost.** A site repeats a lost acknowledgement half a second later.
+
+## What an independent check then tried
+
+An independent check read both changes, and did not run the two tests. They alter only timers, and no replicated state or format.

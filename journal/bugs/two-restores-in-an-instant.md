@@ -9,3 +9,7 @@ KW3. Found by [the simulation](../twenty-thousand-seeds.md), in four of 20,000 s
 **Test.** `CeilingsTest.twoRestoresOfOneBackupGiveDifferentSerialsHoweverCloseTheyAre`, which was an expected failure in `KnownBugsTest`.
 
 **Cost.** A restore takes 0.1 s longer. Two that run side by side on separate machines can still choose one serial, since neither can know of the other.
+
+## What an independent check then tried
+
+An independent check read the change, and saw some twenty restores work with it. It did not try two real restores within 100 ms, since starting the program takes longer.

@@ -11,3 +11,7 @@ Script: `upgrade_forgets_except`. Found by the independent check of the fixes of
 **Test.** `OwnSuffixesTest.whatARowOfFormat5LeftOutStaysSo`, for a finished order and a saved one.
 
 **Cost.** A suffix that the island learns of while an order is saved must be resumed by name.
+
+## What an independent check then tried
+
+An independent check left a zone out under 0.5.0, and upgraded the island. `resume --all` passed the zone over, and said to name it.

@@ -65,6 +65,8 @@ final class ReaderPlaces {
       moved(spans(inbox), after, through)
           .forEach(span -> row.varint(span.after).varint(span.through));
       store.put(key(inbox), row.toBytes());
+      // A page may be cut short after it is noted, and only the next call shows where.
+      store.put(ends(inbox).u64(after).toBytes(), new byte[0]);
       store.put(ends(inbox).u64(through).toBytes(), new byte[0]);
     }
   }

@@ -458,6 +458,17 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void soMayItToTheEndOfAPageThatWasCutShortOnItsWay() {
+    restore(2);
+    answer(9);
+    assertThat(read(0)).hasSize(9);
+    assertThat(read(4)).hasSize(5);
+    assertThat(read(9)).isEmpty();
+
+    assertThat(read(4)).hasSize(5);
+  }
+
+  @Test
   void aSecondReaderIsSentBackIfOnlyTheFirstSendsItsEpoch() {
     restore(2);
     answer(5);
