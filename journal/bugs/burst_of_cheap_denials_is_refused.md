@@ -13,3 +13,7 @@ The count now bounds only memory, at a sixteenth of the heap. Once an address ha
 
 **Cost.** A paused connection's cheap lookups wait too. Lookups with TSIG, over HTTPS or through a peer are not paused, so they share UDP's bound: about 1,400 of one address on the smallest machine.
 The hashes still have one core, where 0.5.0 used every worker's.
+
+## What an independent check then tried
+
+An independent check pipelined 126,000 lookups at 50 and 2,500 iterations, on up to 100 half-closed connections from up to 100 addresses, at 256 MiB. All got the right code, also beside clients that left early. Right after a UDP flood from 20 addresses, another's denial took 52 ms.

@@ -11,3 +11,7 @@ Found by the independent check of the hand-over, which caused it. Script: `death
 **Test.** `FormatSwitchTest.aMemberThatDiesInItsTurnHoldsTheOthersUpOnlyForAWhile`, whose limit went from 70 s to 15 s.
 
 **Cost.** If a gateway needs over 8 s to start, the next restarts beside it, and lookups pause.
+
+## What an independent check then tried
+
+An independent check ran the script on a busy machine. Updates paused for 14 s and lookups for 1.7 s, and nothing was lost.

@@ -15,3 +15,7 @@ Many small holders could then pile up evicted bytes. So once those pass half of 
 It now expects a refusal then, and room once that account is closed.
 
 **Cost.** Evicted connections may briefly hold about half of a limit, and not a quarter.
+
+## What an independent check then tried
+
+An independent check read the rule, and ran the script once. All 3,803 calls of `/healthz` were answered.

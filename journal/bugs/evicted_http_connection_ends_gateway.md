@@ -13,3 +13,7 @@ Apart from that, `CallThreads` logs an exception of any of the port's tasks, and
 **Tests.** `Http1ReadsTest` lets the refusal win the race. `CallThreadsTest.aTaskThatFailsEndsItsConnectionAndNotItsThread`. In the script the gateway outlived 111,000 connections.
 
 **Cost.** Two atomic operations for each turn of reading.
+
+## What an independent check then tried
+
+An independent check saw a gateway of 256 MiB outlast 88,500 unfinished requests. It also sent 720 pipelines of ten requests, most ending in a malformed one, beside updates. Every sound request was answered, and no error was logged.

@@ -13,3 +13,7 @@ The last 0.5 also raised a false `peer-protocol` for the new messages that its p
 **Test.** `FormatSwitchTest.aFolderFromBeforeTheSwitchIsRefilledByTheLaterProgram`.
 
 **Cost.** The leader writes one more checkpoint for such a refill.
+
+## What an independent check then tried
+
+An independent check restarted a gateway whose folder of format 5 had just been marked as old, beside peers of 0.5.0, of 0.5.0 and 0.5.1, and of the new program. Each time it was refilled within 7 s, with no loop of hand-overs, and the islands of 0.5 then switched. The bug's script passed.

@@ -9,3 +9,7 @@ The independent check of the members' fixes found it. `restarts_let_old_snapshot
 **Test.** `OneFolderTest.aSnapshotThatIsFoundOutBeforeItMeetsALeaderHasNoFloorToLose`. The script, unchanged, then passed four runs of four.
 
 **Left.** One that had met a leader still waits for that read, as it may have a floor.
+
+## What an independent check then tried
+
+An independent check read the ways to a floor, and found none that does not first set `metLeader`. It ran no trial of its own.

@@ -11,3 +11,7 @@ Found by the independent check of the hand-over, which caused it. Script: `repla
 **Test.** `FormatSwitchTest.aReplacementOfTheLastOldMemberByAnotherSetsOffNoSwitch`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check replaced the last gateway of 0.5.0, dead or running, by another of 0.5.0, and the island did not switch. With a newcomer that had the package, or got it later, it switched under load. No update was lost, and no serial went back.

@@ -11,3 +11,7 @@ The independent check of the members' fixes found it. Script: `skip_on_data_of_0
 **Test.** `UpgradeFrom05IT.aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem`.
 
 **Cost.** Such an island needs a salvage. The refusal also comes where the later commands were never acknowledged, as the log does not say. Gateways that are started after `--force` lose them as before.
+
+## What an independent check then tried
+
+An independent check saw `skip` refused on a lone gateway of 0.5.0. After `--force` and a salvage, only the chosen entry's update was gone, and later ones of the same zone and another were kept. It did not try three gateways, or a command in parts.

@@ -12,3 +12,7 @@ The danger was seen when the hand-over was built. The wrong guess was that a com
 **Test.** `UpgradeFrom05IT.anIslandStillOn04IsNotSwitchedWhileItsPackagesDiffer`.
 
 **Cost.** A gateway with the package of 0.5.0 words the refusal as a difference of states, and adds its usual advice to empty a folder.
+
+## What an independent check then tried
+
+An independent check gave two gateways the last 0.4 of the package of 0.5.0, and one the new package. The order was refused, and worked once all had the new one. None of 1,182 updates was lost.

@@ -13,3 +13,7 @@ The independent check of the members' fixes found it. Script: `upgrade_with_own_
 **Tests.** `FormatSwitchTest.theSwitchWaitsWhileTheLaterProgramWouldRefuseAPeer`, and `PeerTrustTest` for the warning's rule. The script also lists the certificates afterwards, and sees the switch. The refusal on data of 0.4 has no test.
 
 **Cost.** Such an island stays at 0.5.1 until its operator acts. Meanwhile an empty folder, or one that starts marked as old, is not refilled, as the new program runs those. On data of 0.4, a shared signed certificate must be listed too.
+
+## What an independent check then tried
+
+An independent check saw the switch from 0.5 held, and released by listing the certificates. Sites of three members made by 0.1, 0.2, 0.3 and 0.4.0 start with no warning. On data of 0.4 an unnamed certificate is refused, and `upgrade` works once every gateway lists all three. But a gateway that lists only its own also starts, and `upgrade` then stops the island: `certificate_listed_at_home_passes_guard_of_04`.

@@ -112,8 +112,8 @@ public final class Founding {
   }
 
   private static boolean hasVotesOn(LogStore log, long position) {
-    return LongStream.rangeClosed(Math.max(position, log.base()) + 1, log.lastAtOpening())
-        .mapToObj(log::entry)
+    return LongStream.range(Math.max(position, log.base()), log.lastAtOpening())
+        .mapToObj(before -> log.entry(before + 1))
         .anyMatch(
             entry ->
                 entry != null

@@ -69,7 +69,7 @@ public record PeerCredentials(
       return peerNames().admit(certificates(certificate)[0])
           ? Optional.empty()
           : Optional.of(
-              "the certificate in [peer_tls] names no gateway or host under [members], so only gateways that share it accept it. Replace it, or add it to `trusted` on every gateway");
+              "the certificate in [peer_tls] names no gateway or host under [members], so only gateways that share it accept it. Replace it, or list every gateway's certificate in `trusted` on every gateway");
     } catch (CertificateException e) {
       return Optional.of("[peer_tls] cannot be read: " + e.getMessage());
     }

@@ -64,6 +64,8 @@ class SkipTest {
     Founding.cancelSkip(only.disk, position + 1);
     assertThatThrownBy(() -> Founding.cancelSkip(only.disk, position + 1))
         .hasMessageContaining("no order");
+    assertThatThrownBy(() -> Founding.cancelSkip(only.disk, Long.MAX_VALUE))
+        .hasMessageContaining("no order");
     startWithout(List.of(number));
     only.kill();
     assertThatThrownBy(() -> Founding.cancelSkip(only.disk, position))
