@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 
 /** Writes files that only their owner may read. */
 public final class PrivateFiles {
@@ -22,16 +23,20 @@ public final class PrivateFiles {
   }
 
   /**
-   * As {@link #replace}, for a file that exists or a link to one. It keeps its owner, group and
-   * mode. The text is synced first, since a node must not use a key that a power cut could take
+   * As {@link #replace}, for a file that exists or a link to one. It keeps its owner, group, mode
+   * and ACL. The text is synced first, since a node must not use a key that a power cut could take
    * from it.
    */
   static void rewrite(Path given, String text) throws IOException {
     Path file = given.toRealPath();
     Path folder = file.resolveSibling(".");
     PosixFileAttributes old = Files.readAttributes(file, PosixFileAttributes.class);
-    Path draft = Files.createTempFile(folder, ".draft", "");
+    // Only a copy carries the ACL. Until it has, a private folder keeps others from opening it.
+    Path drafts = Files.createTempDirectory(folder, ".draft");
+    Path draft = drafts.resolve("draft");
     try {
+      Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
+      Files.setPosixFilePermissions(draft, Set.of(PosixFilePermission.OWNER_WRITE));
       Files.writeString(draft, text);
       PosixFileAttributeView next = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
       try {
@@ -48,6 +53,7 @@ public final class PrivateFiles {
       Folders.sync(folder);
     } finally {
       Files.deleteIfExists(draft);
+      Files.delete(drafts);
     }
   }
 }
