@@ -11,3 +11,7 @@ Script: `backup_through_symlink_leaves_void_file`. Found by the independent chec
 **Test.** `BackupDraftTest.aLinkIsFollowedAndNeverReplaced`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check backed up through a chain of links and a linked folder, and the links stayed. A link to nothing and a folder were refused. The new file is the caller's, with mode 0600, whatever the old one had, as under 0.5.0.

@@ -11,3 +11,7 @@ Script: `paused_gateway_applies_resent_update_again`. Found by the independent c
 **Test.** `ResentUpdateTest.aRepeatThatOutwaitsItsReceiptIsNotApplied`.
 
 **Cost.** An update that waits over 2 minutes behind a large transaction, or is under way when a lab skips time, gets SERVFAIL.
+
+## What an independent check then tried
+
+An independent check saw the script pass. No signed update was refused as late after a restart with the clock an hour on, or after steps of the clock in both directions. The 2 minutes begin only when a gateway reads the request: one that lay 135 s in a paused gateway's socket was applied, and undid a later deletion (`abandoned_nsupdate_undoes_later_update`).

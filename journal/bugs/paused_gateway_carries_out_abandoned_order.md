@@ -13,3 +13,7 @@ A gateway can see only a close that has reached it. A change can still be late i
 **Test.** `AbandonedCallTest`.
 
 **Cost.** A client that closes its sending side before the reply is refused.
+
+## What an independent check then tried
+
+An independent check saw the script pass, and ordinary orders and large zone loads work as before. For updates, a paused gateway noticed a close through nginx, over HTTP/2, and over TLS with and without its closing alert. The DNS port has no such look.

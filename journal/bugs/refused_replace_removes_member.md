@@ -11,3 +11,7 @@ Script: `refused_replace_removes_member`. Found by the independent check of the 
 **Test.** `ClusterNodeTest.aReplacementByAnotherMembersNameRemovesNobody`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check gave replacements with another member's address, its name, and both. Each was refused and removed nobody; the old member was down for the first. A right replacement then succeeded, and so did its repeat.

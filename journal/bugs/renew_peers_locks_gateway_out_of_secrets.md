@@ -11,3 +11,7 @@ Script: `renew_peers_locks_gateway_out_of_secrets`. Found by the independent che
 **Test.** `CommandsTest.renewedSecretsKeepTheirLinkAndMode`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check saw the script pass. If an ACL lets the gateway read the file, the command still locks it out, and now lets the file's group read it (`renew_peers_drops_acl`).

@@ -11,3 +11,7 @@ Script: `repeated_prerequisite_is_falsely_confirmed`. Found by the independent c
 **Test.** `ResentUpdateTest.aRepeatDoesNotConfirmAPrerequisiteThatAnotherUpdateEnded`.
 
 **Cost.** Such a repeat gets SERVFAIL.
+
+## What an independent check then tried
+
+An independent check saw the script pass. It read the change, whose result depends only on the request and the zone, and tried no other inputs.

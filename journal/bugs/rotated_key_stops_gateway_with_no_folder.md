@@ -11,3 +11,7 @@ Script: `rotated_key_stops_gateway_with_no_folder`. Found by the independent che
 **Test.** `CommandsTest.onlyAFoundingNeedsAListedKey`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check restored with a rotated key and no folder, and a later update reached the neighbour. With no folder, `node` started, `check` warned, and `form` and `form --rebuilt` refused.

@@ -11,3 +11,7 @@ Script: `signed_zone_takes_unsigned_set`. Found by the independent check of the 
 **Test.** `LargeVerdictTest.aSignedZoneTakesNoUnsignedSetButDelegationsAndGlue`.
 
 **Cost.** A passing row for each name of glue in a large change of a signed zone.
+
+## What an independent check then tried
+
+An independent check signed zones of 33 and 14,005 names again and again with BIND's and ldns's signers, using NSEC, NSEC3, opt-out and ZONEMD, while delegations, glue and hidden names came and went. No sound zone was refused, and an appended host was refused at both sizes. `zone add`, and the load that first signs a zone, still take an unsigned set (`first_signing_takes_unsigned_set`).

@@ -13,3 +13,7 @@ Script: `slow_backup_replaces_superseding_one`. Found by the independent check o
 **Cost.** The slower of two overlapping commands must be run again.
 
 A backup that a `--supersede` to another file overtakes is still called sound: `checks/known/overtaken_backup_is_called_sound.py`.
+
+## What an independent check then tried
+
+An independent check ran three rounds of three backups at once, to one file by different links, one of them with `--supersede`. The overtaken ones failed with a clear reason, the file was sound each time, and no draft was left. A routine backup can make a superseding one fail, as the manual says.
