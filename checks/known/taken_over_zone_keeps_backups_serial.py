@@ -35,7 +35,7 @@ def publish(serial):
 
 publish(FIRST)
 primary = rig.named(
-    PRIMARY, 'zone "earth." {{ type primary; file "primary.zone"; allow-transfer {{ any; }}; }};'
+    PRIMARY, 'zone "earth." { type primary; file "primary.zone"; allow-transfer { any; }; };'
 )
 assert wait(lambda: rig.serial(PRIMARY, "earth.") == FIRST)
 earth.order("earth", "primary", "add", "earth.", PRIMARY)
