@@ -17,3 +17,7 @@ A serial that no zone may hold, such as one with a CNAME beside other data, is m
 
 **What is left.** If a refused serial and its mending do not fit the heap together, and more serials follow, the zone waits for more heap or `rewind`. `soItIsIfMoreSerialsFollow` is expected to fail.
 Steps that do reach the copy may take several commands. A gateway that dies between them can show a refused serial until the next check succeeds.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also had a refused serial and its mending followed by one of 100,000 to 250,000 hosts, in six sizes around the heap's share. A gateway of 256 MiB reached the last serial each time, and never ran out of memory.

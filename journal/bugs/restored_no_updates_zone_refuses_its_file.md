@@ -11,3 +11,7 @@ Script: `restored_no_updates_zone_refuses_its_file`. Found by the independent ch
 **Test.** `RestorationTest.aZoneThatRelease05KeptInFilesNeedsABaseOnlyIfItHadAnUpdate`.
 
 **Cost.** One more read for each zone in a restore. A zone that 0.5.0 itself restored, and has not loaded since, still needs `--force` once to delete a record: its rows are those of a zone with an update.
+
+## What an independent check then tried
+
+An independent check read the change, and found that it uses only replicated state. It ran the script with a backup of 0.5.0, which passed.

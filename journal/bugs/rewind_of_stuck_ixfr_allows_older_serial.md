@@ -12,3 +12,9 @@ Script: `rewind_of_stuck_ixfr_allows_older_serial`. Found by the independent che
 The script makes its transfer stick by a large serial. [That is now taken](undone_large_change_stalls_followed_zone.md), so the script applies only to a build with this fix alone. The test uses an IXFR that breaks off.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check made a transfer from BIND stick, by a refused serial with a large mending and one more after it. The zone stayed at its sound serial until `rewind`, then took the newest, and later refused an older one under `primary-behind`. The command still prints that clients may now see an older serial. An order whose copy fails too was only read.
+
+Since that check, the command says that a stuck transfer only skips forwards.

@@ -21,3 +21,7 @@ That file has the same base, and keeps one of those records or has a new value f
 
 **What is left.** Two exports of one version still look like one file if both made one same addition, or changed the same records, and the second has a higher serial. `soIsOneThatSharesAnAdditionWithTheFirst` is expected to fail.
 A zone without updates takes any file without a base, as O22 and O23 promise, since nothing says what that file had.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It found that one export which is signed afresh for each load is now refused once it drops a host or takes a new NSEC3 salt, where 0.5.0 took it (`signed_file_is_refused_its_own_signatures`). A second export of one version, with a higher serial, still deleted the first's TXT record when it added another to that set, and undid the first's deletion (`second_export_undoes_other_edit`). After a restore, a file could not drop its latest addition, though it kept one from before the restore.

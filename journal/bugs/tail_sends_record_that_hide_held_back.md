@@ -15,3 +15,7 @@ A tail is also dropped when its zone is listed again at another sequence, and wh
 
 **What is left.** The old island does not hear of a `hide` at the new one, and still sends what was published before the move. `dismiss` at the old island drops that.
 `PartingTest.norDoesOneThatItsNewIslandHides` is expected to fail. No fix was built: the old island would have to ask the new one before each tail.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also took the private record out of a hidden zone by a load, by removing and adding the zone, and after two earlier rounds of `hide` and `publish`, with a kill before the last `publish`; the subscriber never answered with it. A zone that was hidden and published unchanged kept every serial, unless its origin restarted while it was hidden (`restart_while_hidden_skips_serials`). That was so before this fix too.

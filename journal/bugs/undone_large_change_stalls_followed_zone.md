@@ -15,3 +15,7 @@ The first attempt sorted all hashes at once, which doubled their room. That was 
 **Tests.** `EverySerialTest.whenSingleChangesOutgrowTheHeap`. `whenAnotherCheckHoldsTheHeap` now expects every serial at once. `aChangeThatNeverFitsIsSkippedOnlyOnAnOrder` expected the stall; `brokenIxfrsAreSkippedOnAnOrder` tests the order instead.
 
 **Cost.** Each such serial reads the whole zone, and needs memory for a second copy of it, outside the heap.
+
+## What an independent check then tried
+
+An independent check had BIND add 110,000 large records, change all their TTLs, replace their data and delete them, for a gateway of 256 MiB. The gateway was killed three times while it took the change of TTLs, and each time came back at the serial before. It then went on by IXFR alone, and ended equal to its subscriber, with no alarm. An island of three gateways and a subscriber at 0.5.0 were not tried.

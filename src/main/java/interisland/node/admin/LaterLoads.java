@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Guards the records that were added after a file was exported, which it may never have had. */
 final class LaterLoads {
@@ -21,6 +22,13 @@ final class LaterLoads {
       return new RecordSet(record.owner(), record.type());
     }
   }
+
+  /**
+   * What a signer derives anew each time. Keys are not among it: a rollover keeps or replaces them,
+   * and an export from before the signing must not delete them.
+   */
+  private static final Set<Integer> DERIVED =
+      Set.of(Type.RRSIG, Type.NSEC, Type.NSEC3, Type.NSEC3PARAM, Type.CDS, Type.CDNSKEY);
 
   /** What the zone has gained since the export, without TTLs. */
   private final Set<Rr> gained = new HashSet<>();
@@ -46,6 +54,7 @@ final class LaterLoads {
     Set<Rr> readded = load.adds().stream().map(Rr::essence).collect(toSet());
     List<Rr> lost =
         load.deletes().stream()
+            .filter(record -> !DERIVED.contains(record.type()))
             .filter(record -> !readded.contains(record.essence()))
             .filter(record -> unknown || since.gained.contains(record.essence()))
             .toList();
@@ -64,7 +73,7 @@ final class LaterLoads {
 
   /** An edit cancels its opposite, or else counts. */
   private static void move(Rr record, Set<Rr> opposites, Set<Rr> counted) {
-    if (!opposites.remove(record)) {
+    if (!DERIVED.contains(record.type()) && !opposites.remove(record)) {
       counted.add(record);
     }
   }

@@ -345,7 +345,7 @@ final class ZoneCommands {
 
     @Override
     String describe(JsonNode result) {
-      return "No longer held back: %s. Clients may now see an older serial of a zone, or a catalog's members go."
+      return "No longer held back: %s. A zone that waited for its serial may show an older one, a stuck transfer only skips forwards, and a catalog's members go."
           .formatted(list(result.path("zones")));
     }
   }

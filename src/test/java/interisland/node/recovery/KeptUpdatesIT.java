@@ -309,6 +309,28 @@ class KeptUpdatesIT {
     }
   }
 
+  @Test
+  void anExportIsSignedAfreshAndRollsItsKeysButDoesNotLoseThem() throws Exception {
+    try (Drill drill = Drill.alone("signed-export", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, "www.farm.earth. 60 A 10.0.0.9")).ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      for (int serial = 2; serial <= 4; serial++) {
+        String signing =
+            """
+            farm.earth. 60 DNSKEY 257 3 13 %3$s
+            farm.earth. 0 NSEC3PARAM 1 0 0 0%1$d
+            %2$s.farm.earth. 60 NSEC3 1 0 0 0%1$d %2$s A
+            %2$s.farm.earth. 60 RRSIG NSEC3 13 3 60 20600101000000 20200101000000 1 farm.earth. %3$s
+            """
+                .formatted(serial, ("" + serial).repeat(32), serial + "A".repeat(85) + "==");
+        lab.command("zone", "load", edited(drill, export + signing, serial, "www")).ok();
+      }
+      assertThat(lab.command("zone", "load", edited(drill, export, 5, "www")).err())
+          .contains("DNSKEY", "may never have had");
+    }
+  }
+
   /** An export with another serial and one more host. */
   private static Path edited(Drill drill, String export, int serial, String host)
       throws IOException {
