@@ -20,7 +20,7 @@ Two seeds failed on working copies, and were not traced. Seed 23 kept `bad-lette
 Three checks of 0.5.0 took the core with [a record](promises-at-185f5fcb.md), the clients, and the operator's tools. They found 22 new bugs.
 Eleven more each tried a group of mends, and every one of them found a fault that a mend had caused or missed. Each bug's file says what was tried.
 
-No independent check has tried these last mends: `renew_peers_drops_acl`, `signed_file_is_refused_its_own_signatures`, `end_of_shortened_page_is_refused` and `cancel_of_a_huge_position_hangs`.
+No independent check has tried these last mends: `no_wait_tells_hidden_names_apart`, `renew_peers_drops_acl`, `signed_file_is_refused_its_own_signatures`, `end_of_shortened_page_is_refused` and `cancel_of_a_huge_position_hangs`.
 
 ## Checks that changed
 

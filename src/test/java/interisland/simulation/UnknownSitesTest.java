@@ -369,6 +369,18 @@ class UnknownSitesTest {
   }
 
   @Test
+  void aResumeThatDoesNotWaitTellsNoLocalNamesApart() {
+    start("hq.", "owner.fleet.");
+    add("hq", "lan.hq.", true);
+    forget("hq", "late.hq.");
+    order("hq", new Resume(List.of(), List.of(), true));
+    resolves("www.hq.");
+
+    assertThat(outcome("www.lan.hq.")).isEqualTo(Status.MISS);
+    assertThat(outcome("typo.lan.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
   void aNewLocalZoneDeniesNothingUntilItsSitesAreKnown() {
     start("hq.", "owner.fleet.");
     world.space.cutOff("asker", true);

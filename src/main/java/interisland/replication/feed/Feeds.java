@@ -414,7 +414,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
         || tenures.isAwaited(name)
         || (context.directory().awaitsJoins()
-            && UnknownCuts.doubtedZone(context.editor().snapshot(), name) != null);
+            && UnknownCuts.doubtedZone(context.editor().snapshot(), name, this::isHidden) != null);
   }
 
   /** A number that changes whenever {@link #isClosed} may have changed for any name. */

@@ -6,6 +6,7 @@ import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,15 @@ public final class UnknownCuts {
 
   /** The zone that lacks the name and may not deny it, if that is why the name misses. */
   public static @Nullable Zone doubtedZone(Zones zones, Name name) {
+    return doubtedZone(zones, name, _ -> false);
+  }
+
+  /** The same as another island sees it, for which the hidden zones do not exist. */
+  public static @Nullable Zone doubtedZone(Zones zones, Name name, Predicate<Name> hidden) {
     Zone around = zones.enclosing(name);
+    while (around != null && hidden.test(around.apex())) {
+      around = around.apex().isRoot() ? null : zones.enclosing(around.apex().parent());
+    }
     Zone builtIn = LocalZones.inPlaceOf(around, zones, name.wire(), name.length());
     Zone zone = builtIn == null ? around : builtIn;
     Verdict verdict =

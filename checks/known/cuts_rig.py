@@ -1,0 +1,31 @@
+"""known_rig, and a way to run islands at 0.5.0. With --old, all run at 0.5.0."""
+import os
+import subprocess
+import sys
+
+if "RELEASED" not in os.environ:
+    os.environ["RELEASED"] = [
+        subprocess.check_output(["bin/release", each], text=True).strip()
+        for each in ("185f5fcb", "last-0.5")
+    ][0]
+from known_rig import *
+import fleet_rig
+import known_rig
+
+
+def use(old):
+    fleet_rig.II = known_rig.II = os.environ["RELEASED"] + "/bin/interisland" if old else II
+
+
+def upgrade(name):
+    stop(name)
+    use(False)
+    run(name)
+    assert wait(
+        lambda: get(name, "/v1/status")["version"].startswith("0.6")
+        and "left_out" in get(name, "/v1/admin/resume"),
+        90,
+    )
+
+
+use("--old" in sys.argv)
