@@ -18,9 +18,9 @@ Two seeds failed on working copies, and were not traced. Seed 23 kept `bad-lette
 ## What the independent checks found
 
 Three checks of 0.5.0 took the core with [a record](promises-at-185f5fcb.md), the clients, and the operator's tools. They found 22 new bugs.
-Eleven more each tried a group of mends, and every one of them found a fault that a mend had caused or missed. Each bug's file says what was tried.
+Twelve more each tried a group of mends, and every one of them found a fault that a mend had caused or missed. Each bug's file says what was tried.
 
-No independent check has tried these last mends: `no_wait_tells_hidden_names_apart`, `renew_peers_drops_acl`, `signed_file_is_refused_its_own_signatures`, `end_of_shortened_page_is_refused` and `cancel_of_a_huge_position_hangs`.
+The last of them had only eight minutes for these mends: `no_wait_tells_hidden_names_apart`, `renew_peers_drops_acl`, `signed_file_is_refused_its_own_signatures`, `end_of_shortened_page_is_refused` and `cancel_of_a_huge_position_hangs`.
 
 ## Checks that changed
 
@@ -53,6 +53,7 @@ These have a test that is expected to fail, and a fix left to try.
 - `second_export_undoes_other_edit`, the rest of KL2. It needs a mark in each export.
 - `some-moves-skip-serials`, `restart_while_hidden_skips_serials` and `rebuilt-island-compares-no-papers`.
 - `tail-outlives-hide`, which the mend for moves brought, and `hide-that-no-neighbour-saw`.
+- `renew_peers_takes_default_acl` and `stale_export_strips_signatures`.
 - `formed-again-beside-a-member-that-never-ran`, `replay-at-an-island-formed-in-the-past` and `second-reader-at-first-readers-place`.
 
 Some lines of the README's known issues have no such test yet. Among them are KW13, KW26, KW27, the dashboard's faults, and the cases that were found only by reading.

@@ -8,4 +8,8 @@ Found by the second independent check of the pinned programs. It has no script, 
 
 **Fix.** It adds one only inside the log's range. The pinned 0.5 still has the fault.
 
-**Test.** `SkipTest` cancels that position. It was not run without the fix, where it would not end. No independent check has tried the fix, which costs nothing.
+**Test.** `SkipTest` cancels that position. It was not run without the fix, where it would not end. The fix costs nothing.
+
+## What an independent check then tried
+
+An independent check cancelled the two largest positions and 0 on a stopped gateway. Each ended with "no order to skip", and the gateway then started. By reading, the search covers the same entries as before.

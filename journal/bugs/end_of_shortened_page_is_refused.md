@@ -10,4 +10,8 @@ Script: `end_of_shortened_page_is_refused`. Found by the independent check of [t
 
 **Test.** `AnsweredTicketsTest.soMayItToTheEndOfAPageThatWasCutShortOnItsWay`.
 
-**Cost.** At most one more row for each page. No independent check has tried this fix.
+**Cost.** At most one more row for each page.
+
+## What an independent check then tried
+
+An independent check read three pages of large answers, restarted the gateway, and went back to each page's end. Each was accepted, and went on from the right place. Two places in the middle of earlier pages still got the 409.

@@ -10,4 +10,8 @@ Script: `no_wait_tells_hidden_names_apart`. Found by the independent check of [t
 
 **Test.** `UnknownSitesTest.aResumeThatDoesNotWaitTellsNoLocalNamesApart`. Its first form took no ticket, so it asked headquarters nothing, and passed without the fix.
 
-**Cost.** Such names wait for the joins, as absent ones do. No independent check has tried this fix.
+**Cost.** Such names wait for the joins, as absent ones do.
+
+## What an independent check then tried
+
+An independent check asked for 16 names in and beside hidden and local zones, with a nested hidden zone, a wildcard, an alias, an empty non-terminal and a local zone under a published host. All stayed pending alike, and every ticket ended once the absent site was back.

@@ -11,3 +11,7 @@ Script: `renew_peers_drops_acl`. Found by the independent check of the fixes for
 **Test.** `PrivateFilesTest.aRewrittenFileKeepsItsAcl`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check renewed a read-only file with an ACL through a link, as an owner who was not root, and its rights were kept. A file of mode 0440 with no ACL took its folder's default one, which let another user in and shut the gateway out (`renew_peers_takes_default_acl`). With umask 177, a user who is not root could not renew (`renew_peers_fails_under_umask`).

@@ -11,3 +11,7 @@ Script: `signed_file_is_refused_its_own_signatures`. Found by the independent ch
 **Test.** `KeptUpdatesIT.anExportIsSignedAfreshAndRollsItsKeysButDoesNotLoseThem`.
 
 **Cost.** A stale export may delete a later CDS or CDNSKEY. Calling off a rollover needs a fresh export if the new key was the file's only addition.
+
+## What an independent check then tried
+
+An independent check saw fresh signings with new salts taken, and an export from before the key refused. An export that had the key but no signatures yet was taken, and deleted all signatures, as in 0.5.0 (`stale_export_strips_signatures`).
