@@ -78,7 +78,8 @@ final class Check {
   private final StateContext replica;
   private final Upstream upstream;
   private final CatalogRounds rounds;
-  private final SoaQueries soas;
+  private final Offers offers;
+  private final Failover failover;
   private final HeapShare.Lease heap;
   private final DnsClient client;
   private final Source source;
@@ -94,21 +95,27 @@ final class Check {
   /** Whether this check has asked for the whole zone. */
   boolean copied;
 
-  private boolean doubted;
+  /** Whether the primary's serials may stand for other records than ours do. */
+  boolean doubted;
+
+  /** The addresses that have what this check is to take. */
+  private Server primary;
 
   Check(
       StateContext replica,
       Upstream upstream,
       CatalogRounds rounds,
-      SoaQueries soas,
+      Offers offers,
       HeapShare.Lease heap,
       Source source) {
     this.heap = heap;
     this.rounds = rounds;
     this.replica = replica;
     this.upstream = upstream;
-    this.soas = soas;
-    client = soas.client;
+    this.offers = offers;
+    client = offers.soas.client;
+    failover = offers.soas.failover;
+    primary = source.primary();
     this.source = source;
     apex = source.apex();
     beganAt = replica.clock().now();
@@ -126,14 +133,23 @@ final class Check {
   CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
     this.doubted = doubted;
     if (held == null) {
-      return takeWhole();
+      return newestFirst(source)
+          .thenCompose(
+              addresses -> {
+                primary = addresses;
+                return takeWhole();
+              });
     }
-    return soas.ask(source.primary(), held)
+    return offers
+        .ask(source, held)
         .thenComposeAsync(
-            theirs -> {
+            offer -> {
+              primary = offer.from();
+              this.doubted |= offer.doubtful();
+              Rr theirs = offer.soa();
               boolean same = isSame(Serials.of(theirs), Serials.of(held));
               boolean equal = same && Arrays.equals(theirs.data(), held.data());
-              if (doubted || (!equal && (same || source.catalog()))) {
+              if (this.doubted || (!equal && (same || source.catalog()))) {
                 return takeWhole();
               }
               Supplier<CompletableFuture<Boolean>> usual =
@@ -198,7 +214,8 @@ final class Check {
         .thenComposeAsync(
             steps -> {
               if (steps == Steps.FAILED && firstTry) {
-                return soas.ask(source.primary(), held)
+                return offers
+                    .ask(source, held)
                     .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
               }
               return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
@@ -320,13 +337,24 @@ final class Check {
 
   private CompletableFuture<Zone> copy() {
     copied = true;
-    return copyOf(source);
+    return copyFrom(primary, source);
+  }
+
+  /** Orders a primary's addresses for a first copy, which needs no reply to a query. */
+  private CompletableFuture<Server> newestFirst(Source zone) {
+    return zone.primary().second() == null
+        ? completedFuture(zone.primary())
+        : offers.ask(zone, null).thenApply(Offers.Offer::from).exceptionally(_ -> zone.primary());
   }
 
   private CompletableFuture<Zone> copyOf(Source zone) {
+    return newestFirst(zone).thenCompose(addresses -> copyFrom(addresses, zone));
+  }
+
+  private CompletableFuture<Zone> copyFrom(Server addresses, Source zone) {
     Message query = client.newQuery(zone.apex(), Type.AXFR);
-    return soas.failover
-        .ask(zone.primary(), address -> read(address, query, reader(zone, OptionalInt.empty())))
+    return failover
+        .ask(addresses, address -> read(address, query, reader(zone, OptionalInt.empty())))
         .thenApply(result -> ((Whole) result).zone());
   }
 
@@ -334,9 +362,9 @@ final class Check {
   private CompletableFuture<Result> changesAfter(Rr held, @Nullable Goal goal) {
     Message query = SoaQueries.ixfr(client, held);
     AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
-    return soas.failover
+    return failover
         .ask(
-            source.primary(),
+            primary,
             address -> {
               var reader = reader(source, OptionalInt.of(Serials.of(held))).towards(goal);
               return read(address, query, reader)
@@ -474,7 +502,7 @@ final class Check {
     }
     if (!rounds.isTaken()) {
       SecondLook look =
-          new SecondLook(replica, upstream, soas, this::copyOf, source, enrolment.leaving);
+          new SecondLook(replica, upstream, offers, this::copyOf, source, enrolment.leaving);
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
           .thenCompose(_ -> look.requireStillGone(soa))

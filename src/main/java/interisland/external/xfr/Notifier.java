@@ -41,6 +41,9 @@ public final class Notifier {
   private static final int MAX_ATTEMPTS = 10;
   private static final long LONGEST_RETRY_MS = 60_000;
 
+  /** After this pause, a secondary that was silent at every attempt gets as many again. */
+  private static final long ROUND_PAUSE_MS = 600_000;
+
   private final StateContext replica;
   private final Upstream upstream;
   private final Views views;
@@ -143,8 +146,11 @@ public final class Notifier {
                   secondary.server(),
                   DnsClient.explain(failure));
               // A refusal is a reply: that secondary does not follow this zone from this node.
-              return isRejection(failure) || failures + 1 >= MAX_ATTEMPTS
-                  ? Agenda.Next.NEVER
+              if (isRejection(failure)) {
+                return Agenda.Next.NEVER;
+              }
+              return failures + 1 >= MAX_ATTEMPTS
+                  ? new Agenda.Next(ROUND_PAUSE_MS, false)
                   : new Agenda.Next(LONGEST_RETRY_MS, true);
             },
             replica.loop());

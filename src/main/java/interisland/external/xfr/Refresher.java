@@ -1,7 +1,6 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Failures;
-import interisland.base.health.Refusal;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
@@ -9,14 +8,11 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.access.Notifications;
-import interisland.dns.access.TsigKey;
 import interisland.external.xfr.UpstreamCommand.Confirmed;
 import interisland.external.xfr.UpstreamCommand.Failed;
-import interisland.external.xfr.UpstreamCommand.Notified;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.origin.zones.HeapShare;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +30,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * takes a NOTIFY. Timers are not replicated, so a new leader checks everything. The state loop owns
  * it.
  */
-public final class Refresher implements Notifications {
+public final class Refresher {
   private static final long TICK_MS = 100;
   private static final int CHECKS_A_PRIMARY = 8;
 
@@ -64,10 +59,7 @@ public final class Refresher implements Notifications {
   /** The newest outcome of each zone that is still to be reported: a Confirmed or a Failed. */
   private final SequencedMap<Name, Object> unreported = new LinkedHashMap<>();
 
-  private final SequencedSet<Name> notified = new LinkedHashSet<>();
-
-  /** The zones whose NOTIFY waits for the state loop, so that a flood of them waits as one. */
-  private final Set<Name> arriving = ConcurrentHashMap.newKeySet();
+  private final NotifyInbox inbox;
 
   /**
    * The sources that this node has found reason to compare whole. The log may not have that reason
@@ -87,13 +79,12 @@ public final class Refresher implements Notifications {
   private final CatalogRounds rounds;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
-  private @Nullable SoaQueries soas;
+  private @Nullable Offers offers;
 
   /** The state's count of reloads when this node began to lead, or -1. */
   private long leadingSince = -1;
 
   private long reportedAt;
-  private boolean passing;
 
   public Refresher(StateContext replica, Upstream upstream) {
     this(replica, upstream, new HeapShare());
@@ -105,44 +96,24 @@ public final class Refresher implements Notifications {
     this.upstream = upstream;
     rounds = new CatalogRounds(upstream::makeDue);
     reporting = new LeaderTask(replica, this::nextReport);
-    upstream.onDue(source -> schedule(source, Agenda.AT_ONCE));
+    inbox = new NotifyInbox(replica, upstream);
+    upstream.onDue(
+        source -> {
+          inbox.review(source);
+          schedule(source, Agenda.AT_ONCE);
+        },
+        this::scheduleAll);
   }
 
   /** Call it once the log runs. */
   public void start(DnsClient dnsClient) {
-    soas = new SoaQueries(dnsClient);
+    offers = new Offers(new SoaQueries(dnsClient), replica.loop(), upstream::makeDue);
     reportedAt = replica.loop().nanos();
     replica.loop().repeat(TICK_MS, this::tick);
   }
 
-  @Override
-  public Optional<TsigKey> key(Name apex) {
-    return Optional.ofNullable(upstream.source(apex)).flatMap(source -> source.primary().tsig());
-  }
-
-  @Override
-  public void take(Name apex, InetAddress sender) {
-    Source source = upstream.source(apex);
-    if (source == null) {
-      throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " follows no primary here");
-    }
-    if (!source.primary().isAt(sender)) {
-      throw new Refusal(Refusal.Reason.FORBIDDEN, "only the primary of " + apex + " may notify");
-    }
-    if (!arriving.add(apex)) {
-      return;
-    }
-    replica
-        .loop()
-        .execute(
-            () -> {
-              arriving.remove(apex);
-              if (leadingSince < 0) {
-                notified.add(apex);
-              } else {
-                upstream.makeDue(apex);
-              }
-            });
+  public Notifications notifications() {
+    return inbox;
   }
 
   private void tick() {
@@ -155,17 +126,14 @@ public final class Refresher implements Notifications {
       rounds.abandon();
       copiedAt.clear();
       barred.clear();
-      long now = replica.clock().now();
-      if (leadingSince >= 0) {
-        upstream.sources().forEach(source -> schedule(source, now));
-      }
+      scheduleAll();
     }
     if (suffixesSeen != upstream.suffixes.version()) {
       suffixesSeen = upstream.suffixes.version();
       barred.forEach(upstream::makeDue);
       barred.clear();
     }
-    passOn();
+    inbox.tick(leadingSince >= 0);
     rounds.review(
         apex -> Optional.ofNullable(upstream.source(apex)).filter(Source::catalog).isPresent());
     if (leadingSince >= 0) {
@@ -187,24 +155,11 @@ public final class Refresher implements Notifications {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // what failed is passed on again
-  private void passOn() {
-    if (passing || notified.isEmpty()) {
-      return;
+  private void scheduleAll() {
+    if (leadingSince >= 0) {
+      long now = replica.clock().now();
+      upstream.sources().forEach(source -> schedule(source, now));
     }
-    List<Name> zones = notified.stream().limit(ZONES_A_COMMAND).toList();
-    zones.forEach(notified::remove);
-    passing = true;
-    replica
-        .propose(new Notified(zones))
-        .whenCompleteAsync(
-            (_, failure) -> {
-              passing = false;
-              if (failure != null) {
-                notified.addAll(zones);
-              }
-            },
-            replica.loop());
   }
 
   /** Schedules a check. Each primary has its own agenda, so that a silent one holds up no other. */
@@ -224,6 +179,7 @@ public final class Refresher implements Notifications {
     Source source = upstream.source(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
       copiedAt.remove(apex);
+      Objects.requireNonNull(offers).forget(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     if (upstream.suffixes.bars(apex)) {
@@ -236,7 +192,8 @@ public final class Refresher implements Notifications {
             || upstream.isDoubted(apex)
             || Upstream.isBehind(standing(source).trouble());
     HeapShare.Lease lease = heap.lease();
-    Check check = new Check(replica, upstream, rounds, Objects.requireNonNull(soas), lease, source);
+    Check check =
+        new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt)))
         .handleAsync(
@@ -249,6 +206,9 @@ public final class Refresher implements Notifications {
                 rounds.checked(apex, check.turn);
               }
               if (failure != null) {
+                if (check.doubted) {
+                  doubted.add(apex);
+                }
                 note(source, failure, check.beganAt);
                 return new Agenda.Next(timer(source, RETRY_FROM_END), true);
               }

@@ -38,7 +38,7 @@ final class SecondLook {
 
   private final StateContext replica;
   private final Upstream upstream;
-  private final SoaQueries soas;
+  private final Offers offers;
   private final Function<Source, CompletableFuture<Zone>> copier;
   private final Source own;
   private final List<Name> leaving;
@@ -52,13 +52,13 @@ final class SecondLook {
   SecondLook(
       StateContext replica,
       Upstream upstream,
-      SoaQueries soas,
+      Offers offers,
       Function<Source, CompletableFuture<Zone>> copier,
       Source own,
       List<Name> leaving) {
     this.replica = replica;
     this.upstream = upstream;
-    this.soas = soas;
+    this.offers = offers;
     this.copier = copier;
     this.own = own;
     this.leaving = leaving;
@@ -113,7 +113,7 @@ final class SecondLook {
   /** Gives whether the catalog has changed. */
   private CompletableFuture<Boolean> look(Source catalog) {
     return requireNonNull(read.get(catalog))
-        .map(soa -> soas.ask(catalog.primary(), soa).thenApply(soa::sameData))
+        .map(soa -> offers.ask(catalog, soa).thenApply(offer -> soa.sameData(offer.soa())))
         .orElse(completedFuture(false))
         .thenComposeAsync(same -> same ? completedFuture(false) : reread(catalog), replica.loop())
         .exceptionallyComposeAsync(

@@ -49,6 +49,11 @@ public record Server(
     return new Server(host, port, key);
   }
 
+  /** This address, with another to fail over to. */
+  Server before(Server other) {
+    return new Server(host, port, key, other);
+  }
+
   Server withKey(@Nullable TsigKey other) {
     return new Server(host, port, text(other));
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.SOARecord;
@@ -37,21 +38,17 @@ final class SoaQueries {
   }
 
   /**
-   * Asks for the primary's SOA. If the query is refused, it takes the SOA that opens an IXFR from
+   * Asks one address for its SOA. If the query is refused, it takes the SOA that opens an IXFR from
    * ours.
    */
-  CompletableFuture<Rr> ask(Server primary, Rr held) {
-    return failover.ask(primary, address -> askAt(address, held));
-  }
-
-  private CompletableFuture<Rr> askAt(Server primary, Rr held) {
-    return query(primary, client.newQuery(held.owner(), Type.SOA))
+  CompletableFuture<Rr> ask(Server primary, Name apex, @Nullable Rr held) {
+    return query(primary, client.newQuery(apex, Type.SOA))
         .exceptionallyCompose(
             failure ->
-                Failures.cause(failure) instanceof Refusal
+                held != null && Failures.cause(failure) instanceof Refusal
                     ? client.askOverTcp(primary, ixfr(client, held))
                     : CompletableFuture.failedFuture(failure))
-        .thenApply(reply -> soaIn(reply, held.owner()));
+        .thenApply(reply -> soaIn(reply, apex));
   }
 
   private CompletableFuture<Message> query(Server primary, Message query) {
@@ -79,7 +76,7 @@ final class SoaQueries {
             });
   }
 
-  private static boolean isSilence(Throwable failure) {
+  static boolean isSilence(Throwable failure) {
     return Failures.cause(failure) instanceof IOException;
   }
 

@@ -83,6 +83,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   private int sourceCount;
   private Consumer<Source> due = _ -> {};
+  private Runnable allDue = () -> {};
 
   /** Rises each time that the state is replaced. */
   private long reloads;
@@ -175,9 +176,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             troubles.of(apex));
   }
 
-  /** The listener hears of each source that should be checked at once. */
-  void onDue(Consumer<Source> listener) {
-    due = listener;
+  /** The listeners hear of each source that should be checked at once, and when all should be. */
+  void onDue(Consumer<Source> one, Runnable all) {
+    due = one;
+    allDue = all;
   }
 
   boolean isDoubted(Name apex) {
@@ -260,6 +262,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
+      case UpstreamCommand.CheckAll _ -> allDue.run();
       case Install install -> install(install.source(), () -> zones.install(install));
       case UpstreamCommand.CopyPart part -> {
         requireCurrent(part.source());

@@ -39,7 +39,10 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
 
   record RemoveSecondary(String address) implements UpstreamCommand {}
 
-  /** Passes to the leader the NOTIFYs that another node took. */
+  /** A gateway has started or been refilled, so it may have missed any zone's NOTIFY. */
+  record CheckAll() implements UpstreamCommand {}
+
+  /** Passes to the leader the NOTIFYs that a gateway took. */
   record Notified(List<Name> zones) implements UpstreamCommand {}
 
   /** A zone's first copy, in the parts of {@link interisland.zone.delta.CopyCodec}. */

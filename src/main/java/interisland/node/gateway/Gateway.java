@@ -137,7 +137,7 @@ public final class Gateway {
             island.upstream()::admitsWithoutKey,
             updater::update,
             transfers,
-            refresher,
+            refresher.notifications(),
             ports.exchangeLoop(),
             ports.wallClock(),
             environment.random());

@@ -28,6 +28,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   public final IslandState state;
   public boolean diskNearlyFull;
+  public Role role = Role.LEADER;
 
   /** While set, the log refuses everything. */
   public boolean diskFull;
@@ -155,7 +156,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   @Override
   public Role role() {
-    return Role.LEADER;
+    return role;
   }
 
   @Override

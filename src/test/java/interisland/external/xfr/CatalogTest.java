@@ -336,7 +336,7 @@ class CatalogTest {
     long asked = requestsFor("other.");
 
     rig.serve("cat.", 3, VERSION, ONE, TWO, four, five);
-    rig.refresher.take(Name.of("cat."), Rig.PRIMARY_HOST);
+    rig.refresher.notifications().take(Name.of("cat."), Rig.PRIMARY_HOST);
     while (requestsFor("other.") == asked) {
       rig.scheduler.runFor(1);
     }
@@ -354,7 +354,7 @@ class CatalogTest {
     publishOther(1, "two");
     Head before = one().head();
     rig.serve("cat.", 2, VERSION, TWO);
-    rig.refresher.take(Name.of("cat."), Rig.PRIMARY_HOST);
+    rig.refresher.notifications().take(Name.of("cat."), Rig.PRIMARY_HOST);
     publishOther(2, "one");
     rig.scheduler.runFor(10_000);
 

@@ -270,7 +270,8 @@ class FollowingTest {
   @Test
   void onlyThePrimaryMayNotifyAndOnlyOwnNamesAreFollowed() {
     begin(1);
-    assertThatThrownBy(() -> rig.refresher.take(EARTH, InetAddress.ofLiteral("192.0.2.2")))
+    assertThatThrownBy(
+            () -> rig.refresher.notifications().take(EARTH, InetAddress.ofLiteral("192.0.2.2")))
         .hasMessageContaining("only the primary");
     assertThatThrownBy(() -> rig.follow("mars.", false))
         .hasMessageContaining("none of the suffixes");
@@ -281,7 +282,7 @@ class FollowingTest {
     begin(1);
     int before = rig.scheduler.waitingTasks();
     for (int i = 0; i < 1000; i++) {
-      rig.refresher.take(EARTH, Rig.PRIMARY_HOST);
+      rig.refresher.notifications().take(EARTH, Rig.PRIMARY_HOST);
     }
     assertThat(rig.scheduler.waitingTasks()).isEqualTo(before + 1);
   }

@@ -36,8 +36,8 @@ class LinkLocalServerTest {
         Server.of(
             List.of(new InetSocketAddress(on(7), 53), new InetSocketAddress(on(8), 53)), null);
     rig.order(new UpstreamCommand.Follow(new Source(EARTH, both, Rig.BOUND_MS, false, null)));
-    rig.refresher.take(EARTH, on(8));
-    assertThatThrownBy(() -> rig.refresher.take(EARTH, on(9)))
+    rig.refresher.notifications().take(EARTH, on(8));
+    assertThatThrownBy(() -> rig.refresher.notifications().take(EARTH, on(9)))
         .hasMessageContaining("only the primary");
   }
 

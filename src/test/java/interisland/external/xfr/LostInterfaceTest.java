@@ -37,7 +37,7 @@ class LostInterfaceTest {
     rig.order(new UpstreamCommand.Follow(new Source(Rig.EARTH, LOST, Rig.BOUND_MS, false, null)));
 
     rig.serve("earth.", 2);
-    rig.refresher.take(Rig.EARTH, InetAddress.ofLiteral("fe80::53"));
+    rig.refresher.notifications().take(Rig.EARTH, InetAddress.ofLiteral("fe80::53"));
     rig.scheduler.runFor(3000);
     assertThat(rig.serial()).isEqualTo(2);
   }

@@ -83,4 +83,14 @@ class NotifierTest {
   private static TsigKey key(String letter) {
     return TsigKey.parse("hmac-sha256:ops.:" + letter.repeat(40), Set.of(), List.of());
   }
+
+  @Test
+  void aSecondaryThatWasSilentTenTimesIsToldOnceItIsBack() {
+    start(null);
+    rig.scheduler.runFor(3_600_000);
+    secondary.requests.clear();
+    secondary.script = request -> List.of(ScriptedDialer.reply(request, Rcode.NOERROR, List.of()));
+    rig.scheduler.runFor(3_600_000);
+    assertThat(secondary.requests).hasSize(1);
+  }
 }

@@ -139,7 +139,7 @@ final class Rig {
   }
 
   void notifyOf(String zone) {
-    refresher.take(Name.of(zone), PRIMARY_HOST);
+    refresher.notifications().take(Name.of(zone), PRIMARY_HOST);
     scheduler.runFor(3000);
   }
 

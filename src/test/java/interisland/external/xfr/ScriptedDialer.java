@@ -4,7 +4,9 @@ import interisland.dns.Rr;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,6 +21,9 @@ public final class ScriptedDialer implements Dialer {
 
   /** The requests that get no outcome until {@link #timeOut}. */
   public Predicate<Message> hangs = _ -> false;
+
+  /** The hosts that have a script of their own. */
+  public final Map<String, Function<Message, List<Message>>> scripts = new HashMap<>();
 
   public boolean dropsUdp;
 
@@ -79,7 +84,7 @@ public final class ScriptedDialer implements Dialer {
         hanging.add(new CompletableFuture<>());
         return hanging.getLast();
       }
-      for (Message reply : script.apply(requests.getLast())) {
+      for (Message reply : scripts.getOrDefault(server.host(), script).apply(requests.getLast())) {
         if (reader.test(reply.toWire())) {
           return CompletableFuture.completedFuture(true);
         }

@@ -1,0 +1,174 @@
+package interisland.external.xfr;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.dns.Serials;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a primary's newest serial. Either of two addresses may lag, so both are asked, but one that
+ * is known to be silent is not waited for. The state loop owns it.
+ */
+final class Offers {
+  private static final int MAX_UNAWAITED = 8;
+
+  /**
+   * A primary's newest SOA.
+   *
+   * @param from the addresses to transfer from, the better first
+   * @param doubtful whether that address went back earlier, so that its serials may stand for other
+   *     records
+   */
+  record Offer(Rr soa, Server from, boolean doubtful) {
+    int serial() {
+      return Serials.of(soa);
+    }
+  }
+
+  /** The last serial of an address that was behind the other. */
+  private record Lag(Server address, int serial, boolean wentBack) {}
+
+  private static final class Silence {
+    /** The zones that were checked without this address. */
+    final Set<Name> unheard = new LinkedHashSet<>();
+
+    int unawaited;
+  }
+
+  final SoaQueries soas;
+  private final Executor loop;
+  private final Consumer<Name> due;
+  private final Map<Server, Silence> silent = new HashMap<>();
+  private final Map<Name, Lag> lags = new HashMap<>();
+
+  /** {@code due} hears of the zones to check again, once a silent address replies. */
+  Offers(SoaQueries soas, Executor loop, Consumer<Name> due) {
+    this.soas = soas;
+    this.loop = loop;
+    this.due = due;
+  }
+
+  /** Fails only if every address does. */
+  CompletableFuture<Offer> ask(Source source, @Nullable Rr held) {
+    Name apex = source.apex();
+    Server first = source.primary().first();
+    Server second = source.primary().second();
+    if (second == null) {
+      return soas.ask(first, apex, held).thenApply(soa -> new Offer(soa, first, false));
+    }
+    Silence ofFirst = silent.get(first);
+    Silence ofSecond = silent.get(second);
+    if (ofFirst != null && ofSecond == null) {
+      return askWithout(first, ofFirst, second, apex, held);
+    }
+    if (ofSecond != null && ofFirst == null) {
+      return askWithout(second, ofSecond, first, apex, held);
+    }
+    return better(askAt(first, apex, held), askAt(second, apex, held), held);
+  }
+
+  void forget(Name apex) {
+    lags.remove(apex);
+  }
+
+  private CompletableFuture<Offer> askWithout(
+      Server quiet, Silence silence, Server other, Name apex, @Nullable Rr held) {
+    silence.unheard.add(apex);
+    if (silence.unawaited < MAX_UNAWAITED) {
+      silence.unawaited++;
+      var _ = askAt(quiet, apex, held).whenComplete((_, _) -> silence.unawaited--);
+    }
+    CompletableFuture<Offer> asked = askAt(other, apex, held);
+    return asked
+        .handle((offer, failure) -> failure == null && !isBehind(offer, held))
+        .thenCompose(
+            enough ->
+                enough
+                    ? asked.thenApply(this::chosen)
+                    : better(asked, askAt(quiet, apex, held), held));
+  }
+
+  private CompletableFuture<Offer> askAt(Server address, Name apex, @Nullable Rr held) {
+    return soas.ask(address, apex, held)
+        .whenCompleteAsync(
+            (_, failure) -> note(address, failure != null && SoaQueries.isSilence(failure)), loop)
+        .thenApply(
+            soa -> {
+              Lag lag = lagOf(address, apex);
+              return new Offer(soa, address, lag != null && lag.wentBack);
+            });
+  }
+
+  private void note(Server address, boolean isSilent) {
+    if (isSilent) {
+      silent.computeIfAbsent(address, _ -> new Silence());
+    } else if (silent.remove(address) instanceof Silence ended) {
+      ended.unheard.forEach(due);
+    }
+  }
+
+  private CompletableFuture<Offer> better(
+      CompletableFuture<Offer> one, CompletableFuture<Offer> other, @Nullable Rr held) {
+    return CompletableFuture.allOf(one, other)
+        .handle((_, failure) -> failure == null)
+        .thenCompose(
+            both ->
+                both
+                    ? completedFuture(better(one.resultNow(), other.resultNow(), held))
+                    : other.isCompletedExceptionally() ? one : other)
+        .thenApply(this::chosen);
+  }
+
+  private Offer better(Offer one, Offer other, @Nullable Rr held) {
+    boolean level = one.serial() == other.serial();
+    boolean swaps =
+        level
+            ? other.doubtful
+            : isBehind(one, held) == isBehind(other, held)
+                ? Serials.isNewer(other.serial(), one.serial())
+                : isBehind(one, held);
+    Offer best = swaps ? other : one;
+    Offer rest = swaps ? one : other;
+    if (!level) {
+      noteLag(rest, held);
+    }
+    boolean mayStandIn = level || held == null || Serials.isNewer(rest.serial(), Serials.of(held));
+    return mayStandIn ? new Offer(best.soa, best.from.before(rest.from), best.doubtful) : best;
+  }
+
+  private void noteLag(Offer offer, @Nullable Rr held) {
+    Lag before = lagOf(offer.from, offer.soa.owner());
+    boolean wentBack =
+        before == null
+            ? isBehind(offer, held)
+            : before.wentBack || Serials.isNewer(before.serial, offer.serial());
+    lags.put(offer.soa.owner(), new Lag(offer.from, offer.serial(), wentBack));
+  }
+
+  private Offer chosen(Offer offer) {
+    if (lagOf(offer.from.first(), offer.soa.owner()) != null) {
+      forget(offer.soa.owner());
+    }
+    return offer;
+  }
+
+  private @Nullable Lag lagOf(Server address, Name apex) {
+    Lag lag = lags.get(apex);
+    return lag != null && lag.address.equals(address) ? lag : null;
+  }
+
+  private static boolean isBehind(Offer offer, @Nullable Rr held) {
+    return held != null
+        && offer.serial() != Serials.of(held)
+        && !Serials.isNewer(offer.serial(), Serials.of(held));
+  }
+}
