@@ -2,54 +2,79 @@ package interisland.external.resolver;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.dns.Rr;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the names to which a held alias is about to lead, so that the alias never misses. The
- * state loop owns it.
+ * Makes ready the names to which an alias is about to lead, so that it neither misses nor ends at
+ * an old answer. The state loop owns it.
  */
 final class AliasTarget {
   private static final long POLL_MS = 50;
-  private static final int MAX_POLLS = 300;
+  private static final long PATIENCE_MS = 15_000;
 
   private final StateContext replica;
   private final Outside outside;
   private final Name target;
-  private final Function<Name, OutsideCommand> want;
+  private final Function<Name, CompletableFuture<Boolean>> renew;
+  private final @Nullable Function<Name, OutsideCommand> want;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private final Set<Name> current = new HashSet<>();
   private @Nullable Name wanted;
-  private int polls;
 
-  /** The function makes the command that wants one name of the chain. */
+  /**
+   * @param renew looks at a held name again, and gives whether it may be shown
+   * @param want makes the command that wants a missing name. Null leaves those to a new alias's
+   *     tickets
+   */
   AliasTarget(
-      StateContext replica, Outside outside, Name target, Function<Name, OutsideCommand> want) {
+      StateContext replica,
+      Outside outside,
+      Rr alias,
+      Function<Name, CompletableFuture<Boolean>> renew,
+      @Nullable Function<Name, OutsideCommand> want) {
     this.replica = replica;
     this.outside = outside;
-    this.target = target;
+    this.renew = renew;
     this.want = want;
+    target = Name.fromWire(alias.data());
+    current.add(alias.owner());
   }
 
   /**
-   * Ends on the loop: with true once the chain is held or is known not to come, and with false if a
-   * name of it is failing or slow, and may still come.
+   * Ends on the loop: with true once the chain is ready or is known not to come, and with false if
+   * a name of it is failing, slow or short of room, and may still come.
    */
   CompletableFuture<Boolean> fetch() {
+    replica.loop().schedule(PATIENCE_MS, () -> ready.complete(false));
     poll();
     return ready;
   }
 
   private void poll() {
+    if (ready.isDone()) {
+      return;
+    }
+    for (Name held : outside.heldFrom(target)) {
+      if (current.add(held)) {
+        var _ = renew.apply(held).thenAcceptAsync(this::goOnIf, replica.loop());
+        return;
+      }
+    }
     Name missing = outside.missingFrom(target);
-    if (missing == null) {
+    if (missing == null || want == null) {
       ready.complete(true);
-    } else if (++polls > MAX_POLLS || (missing.equals(wanted) && !outside.isSound(missing))) {
+    } else if (missing.equals(wanted) && !outside.isSound(missing)) {
       ready.complete(false);
     } else if (missing.equals(wanted)) {
       replica.loop().schedule(POLL_MS, this::poll);
     } else {
       wanted = missing;
+      current.add(missing);
       var _ =
           replica
               .propose(want.apply(missing))
@@ -58,10 +83,18 @@ final class AliasTarget {
                     if (Boolean.TRUE.equals(coming)) {
                       poll();
                     } else {
-                      ready.complete(failure == null);
+                      ready.complete(failure == null && !outside.lacksRoomFor(missing));
                     }
                   },
                   replica.loop());
+    }
+  }
+
+  private void goOnIf(boolean renewed) {
+    if (renewed) {
+      poll();
+    } else {
+      ready.complete(false);
     }
   }
 }

@@ -7,6 +7,7 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.external.resolver.LookQueues.Queue;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
@@ -16,11 +17,11 @@ import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -30,7 +31,6 @@ import org.xbill.DNS.Type;
  * leader looks at every name. The state loop owns it.
  */
 final class Fetcher {
-  private static final int NAMES_AT_ONCE = 32;
 
   /** After this many failures in a row, a new name is taken without the types that keep failing. */
   private static final int PATIENCE = 3;
@@ -50,22 +50,6 @@ final class Fetcher {
   private static final int MAX_PARTLY_ANSWERED = 10_000;
 
   /**
-   * The queues of names to fetch. Together they stay under the 150 queries that dnsmasq takes at
-   * once.
-   */
-  private enum Queue {
-    NEW(80),
-    SOUND(32),
-    FAILING(16);
-
-    final int queriesAtOnce;
-
-    Queue(int queriesAtOnce) {
-      this.queriesAtOnce = queriesAtOnce;
-    }
-  }
-
-  /**
    * The sound replies of a look that began at {@code beganAt}. They stand until the name is due
    * again.
    */
@@ -79,11 +63,13 @@ final class Fetcher {
    */
   private record Streak(long since, long successes) {}
 
-  /** New, sound and failing names each have places of their own, so that none starves another. */
-  private final Agenda fetching;
+  private final LookQueues queues;
+  private final LackingTypes lacking;
+  private final Function<Name, Optional<Fetcher>> fetchers;
 
-  private final Agenda refreshing;
-  private final Agenda retrying;
+  /** The held names whose next look an alias awaits. Each future gives whether it was confirmed. */
+  private final Map<Name, CompletableFuture<Boolean>> awaited = new HashMap<>();
+
   private final StateContext replica;
   private final Outside outside;
   private final OutsideZone zone;
@@ -97,7 +83,7 @@ final class Fetcher {
   private final Map<Name, Streak> streaks = new HashMap<>();
 
   private final Map<Name, Replies> partlyAnswered = new HashMap<>();
-  private final List<QueryWindow> windows = new ArrayList<>();
+
   private final Failover failover;
   private final RefreshPace pace;
 
@@ -113,7 +99,15 @@ final class Fetcher {
   private @Nullable String trouble;
   private boolean closed;
 
-  Fetcher(StateContext replica, Outside outside, OutsideZone zone, DnsClient client, long lead) {
+  /** The function finds the fetcher of an alias's target. */
+  Fetcher(
+      StateContext replica,
+      Outside outside,
+      OutsideZone zone,
+      DnsClient client,
+      long lead,
+      Function<Name, Optional<Fetcher>> fetchers) {
+    this.fetchers = fetchers;
     this.replica = replica;
     this.outside = outside;
     this.zone = zone;
@@ -123,18 +117,25 @@ final class Fetcher {
     trouble = outside.trouble(zone.apex);
     failover = new Failover(client.clock());
     pace = new RefreshPace(way.minTtlS(), bound());
-    fetching = agenda(Queue.NEW);
-    refreshing = agenda(Queue.SOUND);
-    retrying = agenda(Queue.FAILING);
+    queues = new LookQueues(replica, this::look, this::queueAfter);
+    lacking =
+        new LackingTypes(
+            replica.loop(),
+            (name, type) -> inquiry(name, queues.window(Queue.FAILING)).ask(type),
+            name -> schedule(name, replica.clock().now()));
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
     for (Name name : zone.names()) {
       Verdict verdict = held.verdict(name);
       if (verdict == null) {
-        fetching.add(name, Turn.LAST.level());
+        queues.add(name, Queue.NEW, Turn.LAST.level());
       } else {
-        (requireNonNull(zone.entry(name)).isSound() ? refreshing : retrying).add(name, now);
+        pace.inherit(name, zone.usedUntil(name), now);
+        queues.add(
+            name,
+            requireNonNull(zone.entry(name)).isSound() ? soundQueue(name) : Queue.FAILING,
+            now);
         if (!Renewal.unchanged(name, verdict).isWhollyApart()) {
           confirmations.put(name, held.info().confirmedAt());
         }
@@ -144,48 +145,82 @@ final class Fetcher {
 
   void run() {
     mendDates();
-    fetching.run();
-    refreshing.run();
-    retrying.run();
+    queues.run();
     reporting.lead();
   }
 
   void want(Name name, Turn turn) {
     // Such early times are all due, and only set the order.
-    fetching.add(name, Agenda.AT_ONCE + turn.level());
+    queues.add(name, Queue.NEW, Agenda.AT_ONCE + turn.level());
   }
 
   /** A name that had been idle is looked at as soon as its TTL has run out. */
   void used(Name name) {
     if (zone.entry(name) != null) {
-      pace.used(name, replica.clock().now()).ifPresent(dueAt -> refreshBy(name, dueAt));
+      long now = replica.clock().now();
+      boolean wasIdle = pace.isIdle(name, now);
+      pace.used(name, now);
+      if (wasIdle) {
+        refreshBy(name, pace.expiresAt(name, now));
+      }
     }
   }
 
   private void refreshBy(Name name, long dueAt) {
     partlyAnswered.remove(name);
+    schedule(name, dueAt);
+  }
+
+  /** Makes a held name due, if it is sound. */
+  private void schedule(Name name, long dueAt) {
     Entry entry = zone.entry(name);
-    if (entry != null && entry.isSound() && zone.zone().verdict(name) != null) {
-      refreshing.add(name, dueAt);
+    if (entry != null
+        && entry.isSound()
+        && zone.zone().verdict(name) != null
+        && !awaited.containsKey(name)) {
+      queues.add(name, soundQueue(name), dueAt);
     }
+  }
+
+  /**
+   * Looks at the held target of an alias, and gives whether it was confirmed or has failed for too
+   * long to be waited for.
+   *
+   * @param moved if not, the alias is new, and a target whose TTL still runs will do as it is
+   */
+  private CompletableFuture<Boolean> renew(Name name, boolean moved) {
+    long now = replica.clock().now();
+    Entry entry = zone.entry(name);
+    if (entry == null || (!moved && (!entry.isSound() || pace.expiresAt(name, now) > now))) {
+      return CompletableFuture.completedFuture(true);
+    }
+    boolean givenUp = !entry.isSound() && now - entry.failingSince() > patienceMs();
+    pace.used(name, now);
+    queues.add(name, Queue.TARGET, Agenda.AT_ONCE);
+    return awaited
+        .computeIfAbsent(name, _ -> new CompletableFuture<>())
+        .thenApply(confirmed -> confirmed || givenUp);
+  }
+
+  /** For how long a name that fails alone is waited for. */
+  private long patienceMs() {
+    return Math.min(bound() / 2, REFUSED_MS);
   }
 
   void forget(Name name) {
     pace.forget(name);
     partlyAnswered.remove(name);
-    fetching.remove(name);
-    refreshing.remove(name);
-    retrying.remove(name);
+    queues.remove(name);
+    lacking.forget(name);
+    awaited.remove(name);
     confirmations.remove(name);
     streaks.remove(name);
   }
 
   void close() {
     closed = true;
-    fetching.close();
-    refreshing.close();
-    retrying.close();
-    windows.forEach(QueryWindow::close);
+    queues.close();
+    lacking.close();
   }
 
   /**
@@ -197,10 +232,7 @@ final class Fetcher {
     for (Name name : confirmations.after(now + AgreedTime.TOLERANCE_MS)) {
       long stated = requireNonNull(confirmations.get(name));
       confirmations.put(name, zone.zone().info().withConfirmedAt(stated).credibleAt(now));
-      Entry entry = zone.entry(name);
-      if (entry != null && entry.isSound()) {
-        refreshing.add(name, now);
-      }
+      schedule(name, now);
     }
   }
 
@@ -218,26 +250,26 @@ final class Fetcher {
         : led(new OutsideCommand.Confirmed(zone.apex, oldest));
   }
 
-  private Agenda agenda(Queue queue) {
-    QueryWindow window = new QueryWindow(replica.loop(), queue.queriesAtOnce);
-    windows.add(window);
-    return new Agenda(
-        replica,
-        NAMES_AT_ONCE,
-        (name, failures) ->
-            look(name, failures, window)
-                .thenApplyAsync(next -> place(name, queue, next), replica.loop()));
+  private Queue queueAfter(Name name, Agenda.Next next) {
+    return zone.zone().verdict(name) == null
+        ? Queue.NEW
+        : next.failed() ? Queue.FAILING : soundQueue(name);
   }
 
-  /** Hands a held name to another agenda, if its last look has shown that it belongs there. */
-  private Agenda.Next place(Name name, Queue from, Agenda.Next next) {
-    Queue to = next.failed() ? Queue.FAILING : Queue.SOUND;
-    if (closed || to == from || zone.zone().verdict(name) == null) {
-      return next;
-    }
-    long delayMs = next.failed() ? Agenda.FIRST_RETRY_MS : Math.max(0, next.delayMs());
-    (next.failed() ? retrying : refreshing).add(name, replica.clock().now() + delayMs);
-    return Agenda.Next.NEVER;
+  private Queue soundQueue(Name name) {
+    return pace.isIdle(name, replica.clock().now()) ? Queue.IDLE : Queue.USED;
+  }
+
+  private Inquiry inquiry(Name name, QueryWindow window) {
+    return new Inquiry(
+        client,
+        failover,
+        window,
+        way,
+        replica.zones().snapshot(),
+        name,
+        zone.zone().verdict(name) != null,
+        FormerOverrides.includes(replica, name));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
@@ -250,18 +282,17 @@ final class Fetcher {
     if (entry.abandoned()) {
       return commit(new OutsideCommand.Forgive(zone.apex, name), Agenda.Next.NEVER);
     }
+    CompletableFuture<Boolean> waiting = awaited.remove(name);
+    if (waiting != null) {
+      partlyAnswered.remove(name);
+    }
+    CompletableFuture<Boolean> confirmed = waiting == null ? new CompletableFuture<>() : waiting;
     Replies earlier = takeReplies(name);
     long successesAtStart = successes;
-    return new Inquiry(
-            client,
-            failover,
-            window,
-            way,
-            replica.zones().snapshot(),
-            name,
-            zone.zone().verdict(name) != null,
-            FormerOverrides.includes(replica, name))
-        .run(earlier.parts)
+    return inquiry(name, window)
+        .run(
+            earlier.parts,
+            lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
         .handleAsync(
             (finding, failure) -> {
               Entry now = zone.entry(name);
@@ -274,17 +305,23 @@ final class Fetcher {
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              return OverrideFilter.repeatsOverride(replica, name, finding.verdict())
-                  ? look.keepOld()
-                  : look.take(finding, failures)
-                      .thenApply(
-                          next ->
-                              next.failed() && finding.hasExpiredPart()
+              return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
+                case ECHO -> look.keepOld();
+                case CONTRADICTION -> look.outdate();
+                case REAL ->
+                    look.take(finding, failures)
+                        .thenApply(
+                            next -> {
+                              confirmed.complete(look.confirmed);
+                              return next.failed() && finding.hasExpiredPart()
                                   ? retryExpired(failures)
-                                  : next);
+                                  : next;
+                            });
+              };
             },
             replica.loop())
-        .thenCompose(next -> next);
+        .thenCompose(next -> next)
+        .whenComplete((_, _) -> confirmed.complete(false));
   }
 
   /** The replies that a look may begin with. If there are any, it counts from their time. */
@@ -316,6 +353,9 @@ final class Fetcher {
     /** See {@link Fetcher#isExtra}. */
     private final boolean extra;
 
+    /** Whether a held name's address, alias or denial was confirmed and stored. */
+    private boolean confirmed;
+
     Look(
         Name name,
         Entry entry,
@@ -343,7 +383,7 @@ final class Fetcher {
           return fail(Inquiry.EXPIRED);
         }
         return finding.failures().isEmpty() || failures >= PATIENCE
-            ? takeFirst(finding)
+            ? readyTarget(finding.verdict()).thenCompose(_ -> takeFirst(finding))
             : fail(firstFailure(finding));
       }
       if (finding.stale()) {
@@ -355,7 +395,7 @@ final class Fetcher {
       }
       Renewal renewal = Renewal.of(name, held, finding);
       if (renewal.unconfirmed().isEmpty()) {
-        return fetchNewTarget(held, renewal.plain())
+        return readyTarget(renewal.plain())
             .thenCompose(ready -> ready ? store(renewal, succeed(finding)) : keepOld());
       }
 
@@ -367,14 +407,21 @@ final class Fetcher {
     }
 
     /** See {@link AliasTarget#fetch}. */
-    private CompletableFuture<Boolean> fetchNewTarget(Verdict before, Verdict after) {
+    private CompletableFuture<Boolean> readyTarget(Verdict after) {
       for (Rr record : after.records()) {
-        if (record.type() == Type.CNAME && !before.records().contains(record)) {
+        if (record.type() == Type.CNAME && (held == null || !held.records().contains(record))) {
           return new AliasTarget(
                   replica,
                   outside,
-                  Name.fromWire(record.data()),
-                  target -> led(new OutsideCommand.WantTarget(zone.apex, name, target)))
+                  record,
+                  target ->
+                      fetchers
+                          .apply(target)
+                          .map(fetcher -> fetcher.renew(target, held != null))
+                          .orElse(CompletableFuture.completedFuture(true)),
+                  held == null
+                      ? null
+                      : target -> led(new OutsideCommand.WantTarget(zone.apex, name, target)))
               .fetch();
         }
       }
@@ -386,14 +433,16 @@ final class Fetcher {
      * known, so it is dated well past the bound.
      */
     private CompletableFuture<Agenda.Next> takeFirst(Inquiry.Finding finding) {
+      if (zone.entry(name) == null) {
+        return CompletableFuture.completedFuture(Agenda.Next.NEVER);
+      }
       if (!finding.stale()) {
         confirmations.put(name, beganAt);
         return commit(
             new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), succeed(finding));
       }
       confirmations.remove(name);
-      Verdict old =
-          Renewal.unchanged(name, finding.verdict()).apart(beganAt - 2 * bound()).verdict();
+      Verdict old = Renewal.unchanged(name, finding.verdict()).outdated(beganAt, bound()).verdict();
       // A node's commands apply in the order proposed.
       var _ = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, old)));
       return commit(new OutsideCommand.Failed(zone.apex, name), retry());
@@ -435,6 +484,13 @@ final class Fetcher {
       return confirmNothing();
     }
 
+    /** Keeps a held name that the resolver contradicts, and has it marked stale. */
+    CompletableFuture<Agenda.Next> outdate() {
+      endTrouble();
+      return store(
+          Renewal.unchanged(name, requireNonNull(held)).outdated(beganAt, bound()), retry());
+    }
+
     private void endTrouble() {
       failuresInARow = 0;
       trouble = null;
@@ -459,7 +515,7 @@ final class Fetcher {
       }
       // A success that came during this look may only mean that the resolver has just returned.
       boolean othersWork = before != null && successesAtStart > before.successes;
-      if (now - since > (othersWork ? Math.min(bound() / 2, REFUSED_MS) : GIVE_UP_MS)) {
+      if (now - since > (othersWork ? patienceMs() : GIVE_UP_MS)) {
         streaks.remove(name);
         return commit(
             new OutsideCommand.Abandon(zone.apex, name), new Agenda.Next(REFUSED_MS, false));
@@ -493,6 +549,7 @@ final class Fetcher {
       }
       return stored.handleAsync(
           (_, failure) -> {
+            confirmed = failure == null && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE);
             if (failure == null && renewal.isWhollyApart()) {
               confirmations.remove(name);
             } else if (failure == null

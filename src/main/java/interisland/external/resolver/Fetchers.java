@@ -5,6 +5,7 @@ import interisland.dns.Name;
 import interisland.external.xfr.DnsClient;
 import interisland.replication.partial.wire.Turn;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Runs a fetcher for each way out while this node leads. The state loop owns it. */
@@ -77,13 +78,18 @@ public final class Fetchers {
     for (OutsideZone zone : outside.zones()) {
       if (!zone.zone().info().barred()) {
         fetchers
-            .computeIfAbsent(zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead))
+            .computeIfAbsent(
+                zone.apex, _ -> new Fetcher(replica, outside, zone, client, lead, this::fetcherOf))
             .run();
       } else if (fetchers.containsKey(zone.apex)) {
         stop();
         return;
       }
     }
+  }
+
+  private Optional<Fetcher> fetcherOf(Name name) {
+    return Optional.ofNullable(outside.home(name)).map(zone -> fetchers.get(zone.apex));
   }
 
   /** Makes void whatever earlier fetchers, here or at an earlier leader, may still propose. */

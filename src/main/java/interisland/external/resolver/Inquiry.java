@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
@@ -63,6 +66,7 @@ record Inquiry(
    * @param failures why each type that is not known is not
    * @param denied whether every sound reply denied the name
    * @param stale whether the resolver said that some reply had expired
+   * @param witnessed whether no type failed, and one was denied with an SOA that is no gateway's
    * @param reusable the sound replies by type, if only the others need to be asked for again
    */
   record Finding(
@@ -71,6 +75,7 @@ record Inquiry(
       SortedMap<Integer, String> failures,
       boolean denied,
       boolean stale,
+      boolean witnessed,
       Map<Integer, Part> reusable) {
     boolean hasExpiredPart() {
       return stale || failures.containsValue(EXPIRED);
@@ -78,27 +83,36 @@ record Inquiry(
   }
 
   /** One reply. */
-  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale) {
+  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, boolean hasSoa) {
     boolean isAlias() {
       return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
     }
   }
 
-  /** Asks for each type that has no earlier reply. Fails if the reply for A does. */
-  CompletableFuture<Finding> run(Map<Integer, Part> earlier) {
+  /**
+   * Asks for each type that has no earlier reply. Those left out count as failed. Fails if the
+   * reply for A does.
+   */
+  CompletableFuture<Finding> run(Map<Integer, Part> earlier, Set<Integer> leftOut) {
     return ask(Type.A, earlier)
         .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
                 Verdict alias = new Verdict(Verdict.Kind.EXISTS, first.records, List.of());
                 return CompletableFuture.completedFuture(
-                    new Finding(alias, first.ttlS, new TreeMap<>(), false, first.stale, Map.of()));
+                    new Finding(
+                        alias, first.ttlS, new TreeMap<>(), false, first.stale, false, Map.of()));
               }
               Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
               for (int type : way.types()) {
                 parts.put(
                     type,
-                    type == Type.A ? CompletableFuture.completedFuture(first) : ask(type, earlier));
+                    type == Type.A
+                        ? CompletableFuture.completedFuture(first)
+                        : leftOut.contains(type)
+                            ? CompletableFuture.failedFuture(
+                                unsound("it has given no sound reply yet"))
+                            : ask(type, earlier));
               }
               return CompletableFuture.allOf(parts.values().toArray(CompletableFuture[]::new))
                   .handle((_, _) -> join(parts));
@@ -115,6 +129,7 @@ record Inquiry(
     int bytes = 0;
     boolean stale = false;
     boolean denied = true;
+    boolean witnessed = false;
     for (var entry : parts.entrySet()) {
       int type = entry.getKey();
       if (entry.getValue().isCompletedExceptionally()) {
@@ -139,14 +154,16 @@ record Inquiry(
         bytes += size;
         stale |= part.stale;
         denied &= part.absent;
+        witnessed |= part.hasSoa;
         ttlS = Math.min(ttlS, part.ttlS);
       }
     }
+    witnessed &= failures.isEmpty();
     if (failures.isEmpty() || stale || failures.containsValue(DISAGREE)) {
       reusable.clear();
     }
     if (denied && failures.isEmpty()) {
-      return new Finding(way.denial(name), ttlS, failures, denied, stale, reusable);
+      return new Finding(way.denial(name), ttlS, failures, denied, stale, witnessed, reusable);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
@@ -156,14 +173,34 @@ record Inquiry(
         failures,
         denied,
         stale,
+        witnessed,
         reusable);
   }
 
   private CompletableFuture<Part> ask(int type, Map<Integer, Part> earlier) {
     Part known = earlier.get(type);
-    return known != null
-        ? CompletableFuture.completedFuture(known)
-        : window.send(() -> failover.ask(way.resolver(), server -> ask(server, type)));
+    return known != null ? CompletableFuture.completedFuture(known) : ask(type);
+  }
+
+  /** Asks for one type. An expired answer counts only if no address has a better one. */
+  CompletableFuture<Part> ask(int type) {
+    AtomicReference<@Nullable Part> expired = new AtomicReference<>();
+    UnaryOperator<Part> requireFresh =
+        part -> {
+          if (part.stale) {
+            expired.compareAndSet(null, part);
+            throw unsound(EXPIRED);
+          }
+          return part;
+        };
+    return window
+        .send(
+            () -> failover.ask(way.resolver(), server -> ask(server, type).thenApply(requireFresh)))
+        .exceptionallyCompose(
+            failure ->
+                expired.get() instanceof Part part
+                    ? CompletableFuture.completedFuture(part)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Part> ask(Server server, int type) {
@@ -200,7 +237,8 @@ record Inquiry(
     for (org.xbill.DNS.Record record : reply.getSection(Section.AUTHORITY)) {
       if (record instanceof SOARecord soa) {
         checkDenial(absent, type, Rr.of(soa));
-        return new Part(absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale);
+        return new Part(
+            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, true);
       }
       refers |= record.getType() == Type.NS;
     }
@@ -209,7 +247,7 @@ record Inquiry(
     }
     checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
-    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale);
+    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, false);
   }
 
   /** An overridden name exists, so an override denies only types. */
@@ -233,7 +271,7 @@ record Inquiry(
         ttlS = Math.min(ttlS, record.getTTL());
       }
     }
-    return new Part(false, List.copyOf(records), ttlS, isStale(reply));
+    return new Part(false, List.copyOf(records), ttlS, isStale(reply), false);
   }
 
   /** Whether the resolver answered from its cache because it could not do better (RFC 8767). */

@@ -246,7 +246,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
             && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
       return false;
     }
-    zone.note(name, new Entry(0, false, rank, null));
+    zone.note(name, new Entry(0, false, rank, null, replica.time()));
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
@@ -254,6 +254,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
 
   @Override
   public void used(Name name) {
+    zones.values().forEach(zone -> zone.used(name));
     watcher.used(name);
   }
 
@@ -329,7 +330,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   @Override
   public void setBack(SetBack step) {
     if (!zones.isEmpty()) {
-      zones.values().forEach(each -> each.confirm(step.correct(each.zone().info().confirmedAt())));
+      zones.values().forEach(each -> each.setBack(step));
       replica.store().put(LEAD, Cbor.encode(leadNumber() + 1));
     }
   }
@@ -453,6 +454,18 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         : null;
   }
 
+  /** The outside names that a lookup of this one reads. */
+  List<Name> heldFrom(Name start) {
+    return partials.lookUp(start, Type.A).chain().stream()
+        .filter(name -> home(name) instanceof OutsideZone zone && zone.zone().verdict(name) != null)
+        .toList();
+  }
+
+  boolean lacksRoomFor(Name name) {
+    OutsideZone zone = home(name);
+    return zone != null && zone.entry(name) == null && zone.size() >= way(zone.apex).maxNames();
+  }
+
   /** Whether a wanted name has had no failure so far. */
   boolean isSound(Name name) {
     OutsideZone zone = home(name);
@@ -460,7 +473,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return entry != null && entry.isSound();
   }
 
-  private @Nullable OutsideZone home(Name name) {
+  @Nullable OutsideZone home(Name name) {
     Zone source = Misses.source(replica.zones().snapshot(), name);
     return source == null ? null : zones.get(source.apex());
   }

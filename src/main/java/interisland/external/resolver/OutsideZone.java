@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteWriter;
+import interisland.base.time.SetBack;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -34,29 +37,41 @@ import org.xbill.DNS.Type;
 final class OutsideZone {
   private static final int SOA_EXPIRE_S = 1_209_600;
 
+  /** A use this soon after the stored one is not written. */
+  private static final long USE_STEP_MS = 600_000;
+
   /**
    * A name's row.
    *
    * @param failingSince the mission time of the first of its present failures, or 0
    * @param failingSinceElapsed the same moment in elapsed time, if that is known
+   * @param usedAt the mission time of its last use on any island, if that is known
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Entry(
-      long failingSince, boolean abandoned, Rank rank, @Nullable Long failingSinceElapsed) {
+      long failingSince,
+      boolean abandoned,
+      Rank rank,
+      @Nullable Long failingSinceElapsed,
+      @Nullable Long usedAt) {
     boolean isSound() {
       return failingSince == 0 && !abandoned;
     }
 
     Entry failingFromNow(StateContext replica) {
-      return new Entry(replica.time(), false, rank, replica.elapsed());
+      return new Entry(replica.time(), false, rank, replica.elapsed(), usedAt);
     }
 
     Entry settled(boolean nowAbandoned) {
-      return new Entry(0, nowAbandoned, rank, null);
+      return new Entry(0, nowAbandoned, rank, null, usedAt);
     }
 
     Entry with(Rank newRank) {
-      return new Entry(failingSince, abandoned, newRank, failingSinceElapsed);
+      return new Entry(failingSince, abandoned, newRank, failingSinceElapsed, usedAt);
+    }
+
+    Entry used(long at) {
+      return new Entry(failingSince, abandoned, rank, failingSinceElapsed, at);
     }
   }
 
@@ -79,7 +94,7 @@ final class OutsideZone {
   private final MirroredTable<Name, Entry> entries;
   private final NavigableSet<Failing> failing =
       new TreeSet<>(Comparator.comparingLong(Failing::since).thenComparing(Failing::name));
-  private final NameTimes apart = new NameTimes();
+
   private final NavigableSet<Ranked> ranking =
       new TreeSet<>(
           Comparator.comparingInt((Ranked each) -> -each.rank.weight)
@@ -120,6 +135,40 @@ final class OutsideZone {
     if (zone().info().confirmedAt() != at) {
       replica.zones().setInfo(apex, zone().info().withConfirmedAt(at));
     }
+  }
+
+  /** Corrects the zone's time, and those that its names have of their own. */
+  void setBack(SetBack step) {
+    confirm(step.correct(zone().info().confirmedAt()));
+    Zone before = zone();
+    SortedMap<Name, Verdict> corrected = new TreeMap<>();
+    for (Name name : names()) {
+      Verdict held = before.verdict(name);
+      Renewal kept = held == null ? null : Renewal.unchanged(name, held);
+      if (kept != null && !kept.times().isEmpty()) {
+        corrected.put(name, kept.setBack(step, before.info().staleAfterMs()).verdict());
+      }
+    }
+    corrected.forEach(
+        (name, verdict) -> {
+          if (!isAtCeiling()) {
+            hold(name, verdict);
+          }
+        });
+  }
+
+  void used(Name name) {
+    Entry entry = entries.get(name);
+    if (entry != null
+        && (entry.usedAt == null || Math.abs(replica.time() - entry.usedAt) >= USE_STEP_MS)) {
+      entries.put(name, entry.used(replica.time()));
+    }
+  }
+
+  /** A time after which the name is not known to have been used, or null if none was stored. */
+  @Nullable Long usedUntil(Name name) {
+    Entry entry = entries.get(name);
+    return entry == null || entry.usedAt == null ? null : entry.usedAt + USE_STEP_MS;
   }
 
   void configure(WayOut way) {
@@ -193,7 +242,6 @@ final class OutsideZone {
     if (old != null) {
       ranking.remove(new Ranked(old.rank(), name));
       failing.remove(new Failing(old.failingSince, name));
-      apart.remove(name);
     }
     if (entry != null) {
       index(name, entry);
@@ -214,7 +262,6 @@ final class OutsideZone {
     Verdict verdict = entry.failingSince == 0 ? null : zone().verdict(name);
     if (verdict != null) {
       failing.add(new Failing(entry.failingSince, name));
-      Renewal.oldestTime(verdict).ifPresent(time -> apart.put(name, time));
     }
   }
 

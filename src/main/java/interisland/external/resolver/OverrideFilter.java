@@ -18,14 +18,53 @@ import org.xbill.DNS.Type;
 
 /** Keeps an island's overrides out of its resolver's zone. */
 final class OverrideFilter {
+  /** What a finding is worth. */
+  enum Judgement {
+    /** It may be stored. */
+    REAL,
+    /** It may be an override, so it confirms nothing. */
+    ECHO,
+    /** It may not be stored, but is probably real, and then what is held is wrong. */
+    CONTRADICTION
+  }
+
   private OverrideFilter() {}
+
+  /**
+   * A set that repeats an override is never stored anew. If it is held already it gives nothing
+   * away, and is confirmed when the resolver shows that it asks the name's real servers.
+   */
+  static Judgement judge(
+      StateContext replica, Name name, Inquiry.Finding finding, @Nullable Verdict held) {
+    List<List<Rr>> repeated = repeatedSets(replica, name, finding.verdict());
+    if (repeated.isEmpty()) {
+      return Judgement.REAL;
+    }
+    if (held == null) {
+      return Judgement.ECHO;
+    }
+    if (repeated.stream().allMatch(set -> holds(held, set))) {
+      return finding.witnessed() ? Judgement.REAL : Judgement.ECHO;
+    }
+    return finding.witnessed() || !Overrides.has(replica.zones().snapshot(), name)
+        ? Judgement.CONTRADICTION
+        : Judgement.ECHO;
+  }
+
+  private static boolean holds(Verdict held, List<Rr> set) {
+    return held.records().stream()
+        .filter(record -> record.type() == set.getFirst().type())
+        .map(Rr::essence)
+        .collect(Collectors.toSet())
+        .equals(set.stream().map(Rr::essence).collect(Collectors.toSet()));
+  }
 
   /**
    * A site's resolver may ask the gateway about any name. It may then have an override, or still
    * have an earlier one, and neither must leave the island. A resolver takes a set whole from one
    * server, so a set with any other record is real. It runs on the state loop.
    */
-  static boolean repeatsOverride(StateContext replica, Name name, Verdict verdict) {
+  private static List<List<Rr>> repeatedSets(StateContext replica, Name name, Verdict verdict) {
     Zones zones = replica.zones().snapshot();
     List<Rr> own = Overrides.has(zones, name) ? Overrides.of(zones, name) : List.of();
     Predicate<Rr> overrides =
@@ -37,7 +76,8 @@ final class OverrideFilter {
                             each.type() == record.type()
                                 && Arrays.equals(each.folded().data(), record.folded().data()));
     return verdict.records().stream().collect(Collectors.groupingBy(Rr::type)).values().stream()
-        .anyMatch(set -> set.stream().allMatch(overrides));
+        .filter(set -> set.stream().allMatch(overrides))
+        .toList();
   }
 
   /**

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets the pause between two looks at a name. A name in use follows its TTL. One that nobody uses
@@ -18,10 +19,13 @@ final class RefreshPace {
   private static final long IDLE_AFTER_MS = 2 * UseReports.PERIOD_MS;
 
   private static final class Use {
-    final long usedAt;
+    long usedAt;
 
-    /** When the TTL ran out or will, if the next look was put off past that. */
-    OptionalLong putOffFrom = OptionalLong.empty();
+    /** Whether the time of use is only a guess. */
+    boolean presumed;
+
+    /** When the TTL ran out or will. It is empty until this leader has looked. */
+    OptionalLong expiresAt = OptionalLong.empty();
 
     Use(long usedAt) {
       this.usedAt = usedAt;
@@ -38,23 +42,38 @@ final class RefreshPace {
   }
 
   /**
-   * The pause after a look that began at {@code lookedAt}. A name that is new here counts as just
-   * used.
+   * Takes a name over from an earlier leader. With no time of use, it keeps the pace of a used one,
+   * and the rank of an idle one.
    */
+  void inherit(Name name, @Nullable Long usedAt, long now) {
+    Use use = new Use(usedAt == null ? now : Math.min(usedAt, now));
+    use.presumed = usedAt == null;
+    uses.put(name, use);
+  }
+
+  /** The pause after a look that began at {@code lookedAt}. A new name counts as just used. */
   long pauseMs(Name name, long ttlS, long lookedAt) {
     Use use = uses.computeIfAbsent(name, _ -> new Use(lookedAt));
     long byTtl = Math.clamp(1000 * ttlS, leastMs, mostMs);
-    long byUse = Math.clamp((lookedAt - use.usedAt - IDLE_AFTER_MS) / 4, byTtl, mostMs);
-    use.putOffFrom = byUse > byTtl ? OptionalLong.of(lookedAt + byTtl) : OptionalLong.empty();
-    return byUse;
+    use.expiresAt = OptionalLong.of(lookedAt + byTtl);
+    return Math.clamp((lookedAt - use.usedAt - IDLE_AFTER_MS) / 4, byTtl, mostMs);
   }
 
-  /**
-   * Notes a use. If the name's next look had been put off, gives the time at which it is now due.
-   */
-  OptionalLong used(Name name, long now) {
-    Use before = uses.put(name, new Use(now));
-    return before == null ? OptionalLong.empty() : before.putOffFrom;
+  void used(Name name, long now) {
+    Use use = uses.computeIfAbsent(name, _ -> new Use(now));
+    use.usedAt = now;
+    use.presumed = false;
+  }
+
+  boolean isIdle(Name name, long now) {
+    Use use = uses.get(name);
+    return use != null && (use.presumed || now - use.usedAt >= IDLE_AFTER_MS);
+  }
+
+  /** When the name's TTL ends, or now if that is not known. */
+  long expiresAt(Name name, long now) {
+    Use use = uses.get(name);
+    return use == null ? now : use.expiresAt.orElse(now);
   }
 
   void forget(Name name) {

@@ -1,5 +1,6 @@
 package interisland.external.resolver;
 
+import interisland.base.time.SetBack;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
@@ -7,7 +8,6 @@ import interisland.zone.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param times the last confirmation of those among them that age apart from their zone
  */
 record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, Long> times) {
+  private static final int OUTDATED_BOUNDS = 2;
+
   /** After a look that confirmed nothing. */
   static Renewal unchanged(Name name, Verdict held) {
     List<Rr> records =
@@ -63,11 +65,16 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return new Renewal(name, new Verdict(Verdict.Kind.EXISTS, records, List.of()), kept, times);
   }
 
-  /** The earliest time that a verdict has of its own. */
-  static OptionalLong oldestTime(@Nullable Verdict verdict) {
-    return verdict == null
-        ? OptionalLong.empty()
-        : times(verdict).values().stream().mapToLong(time -> time).min();
+  /** Those of these types that a name which exists, and is no alias, was taken without. */
+  static SortedSet<Integer> lacking(@Nullable Verdict held, List<Integer> types) {
+    SortedSet<Integer> lacking = new TreeSet<>();
+    Set<Integer> known =
+        held == null || held.kind() == Verdict.Kind.ABSENT ? Set.of() : knownTypes(held);
+    if (!known.isEmpty()) {
+      lacking.addAll(types);
+      lacking.removeAll(known);
+    }
+    return lacking;
   }
 
   /** Whether some part is unconfirmed and has no time of its own, so that it ages the zone. */
@@ -84,6 +91,30 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
   Renewal apart(long confirmedAt) {
     Map<Integer, Long> all = new TreeMap<>(times);
     unconfirmed.forEach(type -> all.putIfAbsent(type, confirmedAt));
+    return new Renewal(name, plain, unconfirmed, all);
+  }
+
+  /**
+   * Dates the whole name well past its bound, as its age is not known, unless it is stale already.
+   */
+  Renewal outdated(long now, long boundMs) {
+    if (now - times.getOrDefault(Verdict.EVERY_TYPE, now) > boundMs) {
+      return this;
+    }
+    Map<Integer, Long> all = new TreeMap<>(times);
+    all.put(Verdict.EVERY_TYPE, now - OUTDATED_BOUNDS * boundMs);
+    return new Renewal(name, plain, unconfirmed, all);
+  }
+
+  /**
+   * Corrects the times that a fast clock may have given, the {@linkplain #outdated outdated} too.
+   */
+  Renewal setBack(SetBack step, long boundMs) {
+    SetBack wider =
+        new SetBack(
+            step.after() - Math.max(0, OUTDATED_BOUNDS * boundMs - step.byMs()), step.byMs());
+    Map<Integer, Long> all = new TreeMap<>(times);
+    all.replaceAll((_, time) -> wider.correct(time));
     return new Renewal(name, plain, unconfirmed, all);
   }
 

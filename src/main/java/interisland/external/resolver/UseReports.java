@@ -41,6 +41,11 @@ final class UseReports {
 
   private long period;
 
+  /**
+   * Whether the last search found names, whose report may have been lost, held back or cut short.
+   */
+  private boolean unsettled;
+
   UseReports(StateContext replica, Partials partials) {
     this.replica = replica;
     this.partials = partials;
@@ -56,7 +61,7 @@ final class UseReports {
   }
 
   private void look() {
-    if (!partials.usage().takeRecentNews()) {
+    if (!partials.usage().takeRecentNews() && !unsettled) {
       finish(new Search(List.of(), 0));
       return;
     }
@@ -91,6 +96,7 @@ final class UseReports {
   }
 
   private void finish(Search search) {
+    unsettled = !search.reports.isEmpty();
     for (OutsideCommand.Used report : search.reports) {
       // A report that would wait for the link is out of date when it arrives, and they would pile
       // up.

@@ -111,6 +111,10 @@ public final class Agenda {
     }
   }
 
+  public boolean isUnderWay(Name name) {
+    return running.containsKey(name);
+  }
+
   /** Starts what is due. Call it often. */
   @SuppressWarnings("FutureReturnValueIgnored") // a job never fails
   public void run() {

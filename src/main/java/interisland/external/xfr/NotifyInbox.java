@@ -97,8 +97,11 @@ final class NotifyInbox implements Notifications {
   }
 
   /** Call it often, once the log runs. A leader checks every zone after a reload anyway. */
- void tick(boolean leads) { started = true;
-if (leads) { caughtUpAt = upstream.reloads(); }
+  void tick(boolean leads) {
+    started = true;
+    if (leads) {
+      caughtUpAt = upstream.reloads();
+    }
     passOn();
   }
 

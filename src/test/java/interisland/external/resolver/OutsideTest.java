@@ -1154,4 +1154,184 @@ class OutsideTest {
 
     assertThat(mars.records("www.earth.")).hasSize(3);
   }
+
+  private void leaveIdle(String used) {
+    passMinutes(5, earth, used);
+    world.skippedMs += 3 * DAY_MS;
+    passMinutes(5, earth, used);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"www.earth.", "new.earth."})
+  void anAliasIsNotShownWithWhatItsIdleTargetWasLongAgo(String alias) {
+    open(APEX, 100, 20 * DAY_MS);
+    publish(
+        "www.earth. 5 IN CNAME green.earth.",
+        "green.earth. 5 IN A 10.0.0.1",
+        "edge.earth. 5 IN CNAME blue.earth.");
+    fetch(earth, "www.earth.", "edge.earth.");
+    leaveIdle("www.earth.");
+
+    publish(
+        alias + " 5 IN CNAME edge.earth.",
+        "green.earth. 5 IN A 10.0.0.1",
+        "edge.earth. 5 IN CNAME blue.earth.",
+        "blue.earth. 5 IN A 10.0.0.2");
+    earth.ask("new.earth.");
+    assertThat(
+            world.scheduler.runUntil(
+                () -> earth.lookUp(alias).status() == Status.NXDOMAIN, 100_000))
+        .isFalse();
+    assertThat(earth.records(alias)).last().asString().endsWith("10.0.0.2");
+  }
+
+  @Test
+  void anAliasStaysWhileThereIsNoRoomForItsNewTarget() {
+    open(2);
+    publish("www.earth. 5 IN CNAME old.earth.", "old.earth. 5 IN A 10.0.0.1");
+    earth.replica.await(
+        earth.replica.state.propose(new OutsideCommand.Preload(List.of(Name.of("www.earth.")))));
+    world.scheduler.runFor(15_000);
+    publish(
+        "www.earth. 5 IN CNAME new.earth.",
+        "old.earth. 5 IN A 10.0.0.1",
+        "new.earth. 5 IN A 10.0.0.2");
+    world.scheduler.runFor(200_000);
+    assertThat(earth.records("www.earth.")).last().asString().endsWith("10.0.0.1");
+    open(3);
+    world.scheduler.runFor(100_000);
+    assertThat(earth.records("www.earth.")).last().asString().endsWith("10.0.0.2");
+  }
+
+  @Test
+  void anAddressThatAFormerOverrideKeepsFromChangingIsStale() {
+    fetch(mars, "www.earth.", "other.earth.");
+    override("www.earth. 300 IN A 10.7.7.7");
+    publish("www.earth. 5 IN A 10.7.7.7", "other.earth. 5 IN A 10.0.0.2");
+    endOverride("www.earth.");
+    world.scheduler.runFor(75_000);
+    assertThat(List.of(earth, mars)).allMatch(island -> island.lookUp("www.earth.").stale());
+    assertThat(mars.lookUp("other.earth.").stale()).isFalse();
+
+    Rr soa = earth.zone("earth").soa();
+    world.scheduler.runFor(200_000);
+    assertThat(earth.zone("earth").soa()).isEqualTo(soa);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameThatIsPinnedToItsRealAddressIsConfirmedByItsRealServersAlone(boolean asksTheGateway) {
+    override("other.earth. 300 IN A 10.0.0.2");
+    Rr soa =
+        asksTheGateway
+            ? Overrides.denial(earth.zones.snapshot(), Name.of("other.earth."))
+            : RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.addRecord(soa.toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "other.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.lookUp("other.earth.").stale()).isEqualTo(asksTheGateway);
+  }
+
+  @Test
+  void typesThatNeverReplyHoldUpNoAddress() {
+    List<String> names = IntStream.range(0, 40).mapToObj(i -> "shop" + i + ".earth.").toList();
+    names.forEach(name -> internet.add(RecordText.parse(name + " 5 IN A 10.0.0.1")));
+    names.forEach(name -> broken.addAll(List.of(name + "MX", name + "AAAA")));
+    fetch(mars, names.toArray(String[]::new));
+    fetch(mars, "www.earth.");
+    dialer.hangs =
+        request ->
+            broken.contains(
+                request.getQuestion().getName() + Type.string(request.getQuestion().getType()));
+    world.scheduler.runFor(130_000);
+
+    internet.replaceAll(
+        record -> RecordText.parse(record.toString().replace("10.0.0.1", "10.9.9.9")));
+    world.scheduler.runFor(75_000);
+    assertThat(List.of("www.earth.", "shop7.earth."))
+        .allMatch(name -> mars.records(name).getFirst().endsWith("10.9.9.9"));
+  }
+
+  @Test
+  void aNewLeaderKnowsWhichNamesAreIdleAndTheyHoldUpNoOther(@TempDir Path folder) {
+    open(APEX, 100, 20 * DAY_MS);
+    IntStream.range(0, 50).forEach(i -> want("idle" + i + ".earth.", 0));
+    fetch(earth, "www.earth.");
+    leaveIdle("www.earth.");
+    dialer.hangs = request -> request.getQuestion().getName().toString().startsWith("idle");
+    earth.replica.restart(folder);
+    world.scheduler.runFor(5000);
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(65_000);
+    assertThat(earth.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+
+    dialer.hangs = _ -> false;
+    dialer.timeOut(Integer.MAX_VALUE);
+    world.scheduler.runFor(15_000);
+    dialer.requests.clear();
+    world.scheduler.runFor(600_000);
+    assertThat(looksAt("idle7.earth.")).isZero();
+  }
+
+  @Test
+  void aReportOfUseThatIsLostIsMadeAgain() {
+    open(APEX, 100, 20 * DAY_MS);
+    fetch(earth, "www.earth.", "other.earth.");
+    leaveIdle("www.earth.");
+    publish("other.earth. 5 IN A 10.9.9.9");
+    earth.replica.noMajority = true;
+    passMinutes(1, earth, "other.earth.");
+    earth.replica.noMajority = false;
+    passMinutes(2, earth, "other.earth.");
+    assertThat(earth.records("other.earth.")).containsExactly("other.earth. 60 IN A 10.9.9.9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFastClockThatIsSetRightFreshensNoNameWithATimeOfItsOwn(boolean cameExpired) {
+    earth.replica.reportClock(0);
+    earth.clockErrorMs = 3 * BOUND_MS / 2;
+    earth.replica.reportClock(earth.clockErrorMs);
+    if (cameExpired) {
+      dialer.script = this::expired;
+    }
+    fetch(earth, "www.earth.", "other.earth.");
+    broken.add("www.earth.");
+    world.scheduler.runFor(cameExpired ? 0 : 3 * BOUND_MS / 2);
+    assertThat(earth.lookUp("www.earth.").stale()).isTrue();
+
+    earth.replica.reportClock(earth.clockErrorMs);
+    earth.clockErrorMs = 0;
+    earth.replica.reportClock(0);
+    world.scheduler.runFor(5000);
+    assertThat(earth.lookUp("www.earth.").stale()).isTrue();
+  }
+
+  private List<Message> expired(Message request) {
+    Message reply = resolve(request);
+    var option = new ExtendedErrorCodeOption(ExtendedErrorCodeOption.STALE_ANSWER);
+    reply.addRecord(new OPTRecord(1232, 0, 0, 0, option), Section.ADDITIONAL);
+    return List.of(reply);
+  }
+
+  @Test
+  void anExpiredAnswerCountsOnlyIfTheSecondAddressHasNoBetter() {
+    Server both = new Server("192.0.2.53", 53, null, new Server("192.0.2.54", 53, null));
+    var way = new WayOut(APEX, both, BOUND_MS, 60, 100, List.of());
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
+    dialer.scripts.put("192.0.2.53", this::expired);
+    fetch(mars, "www.earth.");
+    assertThat(mars.lookUp("www.earth.").stale()).isFalse();
+
+    dialer.deadHost = "192.0.2.54";
+    fetch(mars, "other.earth.");
+    assertThat(mars.records("other.earth.")).containsExactly("other.earth. 30 IN A 10.0.0.2");
+  }
 }
