@@ -219,6 +219,19 @@ class ClockTest {
     assertThat(alarms(world)).as("slow-clocks-set-right").isEmpty();
   }
 
+  /** The readings are those of machines that were suspended for as long. */
+  @Test
+  @KnownBug("most-clocks-step-forward")
+  void clocksThatStepForwardUnderRunningGatewaysMarkNoFreshAnswerStale() {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    set(world, leaderFirst(world, 3), 3 * World.DAY, false);
+    world.run(ALARM_MS);
+
+    assertThat(lookUp(first(world, "tharsis")).stale()).as("most-clocks-step-forward").isFalse();
+  }
+
   private static World startSlowAfterThreeHours(long slowMs) {
     World world = new World(byRelay(3, true), 1).start();
     world.run(ALARM_MS);

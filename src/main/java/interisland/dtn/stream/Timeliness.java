@@ -6,6 +6,7 @@ import interisland.cluster.state.StateContext;
 import interisland.dtn.link.Topology;
 import interisland.federation.plan.Routes;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ final class Timeliness {
     long timeAt(long later) {
       return time + (later - elapsed) - (later - elapsed) / DRIFT;
     }
+
+    Pair withLessLight(long byMs) {
+      long less = Math.min(byMs, lightMs);
+      return new Pair(time - less, elapsed, lightMs - less);
+    }
   }
 
   /** The other island's time in its last packet, and our elapsed time when it arrived. */
@@ -49,6 +55,10 @@ final class Timeliness {
   private long edition;
 
   private long editionSince;
+
+  /** The most by which a round trip has beaten this edition's light times. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private long overstatedMs;
 
   /** Our time for a packet, rounded down so that its echo shows whether it has been corrected. */
   long stamp(long now) {
@@ -84,14 +94,15 @@ final class Timeliness {
       // Others may have had the new plan first, and sent our packets by a shorter way.
       edition = topology.edition();
       editionSince = replica.time();
-      best = best == null ? null : new Pair(best.time - best.lightMs, best.elapsed, 0);
+      overstatedMs = 0;
+      best = best == null ? null : best.withLessLight(best.lightMs);
     }
-    Routes routes = topology.routes();
+    List<Pair> echoed = take(echo, island, topology.routes(), replica);
     // A bound that lies in the future rests on a time or a plan of ours that has been corrected.
     long limit = replica.time() + 2 * replica.toleranceMs();
     boolean overtaken = best != null && best.elapsed > echo.elapsed();
     Pair latest =
-        Stream.concat(Stream.of(overtaken ? null : best), pairs(echo, island, routes, replica))
+        Stream.concat(Stream.of(overtaken ? null : best), echoed.stream())
             .filter(Objects::nonNull)
             .filter(pair -> pair.timeAt(echo.elapsed()) <= limit)
             .max(Comparator.comparingLong(pair -> pair.timeAt(echo.elapsed())))
@@ -104,21 +115,33 @@ final class Timeliness {
 
   /**
    * Our packet arrived after it was sent, by at least the light time. Its planned waits do not
-   * count, since a wrong clock looks them up at the wrong hour.
+   * count, since a wrong clock looks them up at the wrong hour. Nor does as much of the light time
+   * as a round trip has refuted.
    */
-  private Stream<Pair> pairs(Echo echo, String island, Routes routes, StateContext replica) {
+  private List<Pair> take(Echo echo, String island, Routes routes, StateContext replica) {
     long sentAt = echo.sentAt();
     if (sentAt == 0 || sentAt != stamp(sentAt) || sentAt > replica.time() + replica.toleranceMs()) {
-      return Stream.empty();
+      return List.of();
     }
-    long lightMs =
-        sentAt < editionSince
-            ? 0
-            : routes.route(replica.island(), island, sentAt).stream()
-                .flatMap(route -> route.hops().stream())
-                .mapToLong(hop -> hop.arrivalMs() - hop.departureMs())
-                .sum();
-    return Stream.of(0L, lightMs)
-        .map(light -> new Pair(sentAt + light, echo.elapsed() - echo.sinceMs(), light));
+    long lightMs = sentAt < editionSince ? 0 : lightMs(routes, replica.island(), island, sentAt);
+    long waitedMs = echo.sinceMs() - echo.sinceMs() / DRIFT;
+    if (lightMs > 0) {
+      long plannedMs =
+          lightMs + waitedMs + lightMs(routes, island, replica.island(), sentAt + waitedMs);
+      long earlyMs = sentAt + plannedMs - replica.time();
+      if (earlyMs > overstatedMs) {
+        best = best == null ? null : best.withLessLight(earlyMs - overstatedMs);
+        overstatedMs = earlyMs;
+      }
+    }
+    Pair planned = new Pair(sentAt + lightMs, echo.elapsed() - echo.sinceMs(), lightMs);
+    return List.of(planned.withLessLight(lightMs), planned.withLessLight(overstatedMs));
+  }
+
+  private static long lightMs(Routes routes, String from, String to, long at) {
+    return routes.route(from, to, at).stream()
+        .flatMap(route -> route.hops().stream())
+        .mapToLong(hop -> hop.arrivalMs() - hop.departureMs())
+        .sum();
   }
 }
