@@ -19,6 +19,7 @@ import interisland.replication.partial.Partials;
 import interisland.ticket.Tickets;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
@@ -70,6 +71,7 @@ public record Island(
     Consumer<Name> boundChanged =
         apex -> {
           feeds.infoChanged(apex);
+          partials.changed(apex, List.of());
           upstream.makeDue(apex);
           outside.boundChanged(apex);
         };

@@ -43,6 +43,9 @@ public final class Publisher {
   /** Whether a root or {@code arpa} zone changed in this log entry, perhaps under a suffix. */
   private boolean catchAllChanged;
 
+  /** Whether a listed zone got a shorter staleness bound in this log entry. */
+  private boolean boundShortened;
+
   private final Predicate<Name> hidden;
 
   private final Supplier<Tenures> tenures;
@@ -65,6 +68,7 @@ public final class Publisher {
   /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
   public void reload() {
     stamper.reload();
+    boundShortened = false;
     catchAllChanged = false;
     replaced.clear();
     unreleased.clear();
@@ -135,6 +139,9 @@ public final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.ownList.outdate(listing.id());
       own.touched.add(listing.id());
+      boundShortened |=
+          context.zone(apex) instanceof Zone zone
+              && zone.info().staleAfterMs() < listing.shape().staleAfterMs();
       catchAllChanged |= listing.shape().whole() && LocalZones.CATCH_ALLS.contains(apex);
     } else if (staysHome(apex)) {
       unreleased.add(apex);
@@ -163,12 +170,16 @@ public final class Publisher {
       }
     }
     unreleased.clear();
-    if (!replaced.isEmpty() || own.epoch() != context.replica().epoch() || stamper.hasBegunRun()) {
+    if (!replaced.isEmpty()
+        || own.epoch() != context.replica().epoch()
+        || stamper.hasBegunRun()
+        || boundShortened) {
       beat(own);
     } else if (catchAllChanged) {
       listDeeds(own);
     }
     catchAllChanged = false;
+    boundShortened = false;
     stamper.finishEntry();
   }
 

@@ -1,8 +1,10 @@
 package interisland.replication.partial.serve;
 
 import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialCommand;
+import interisland.zone.Zone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,12 @@ final class ReplyPace {
     dueAtLastWrite = due;
     if (heartbeat) {
       nextHeartbeat = now + Math.min(HEARTBEAT_MS, subscriber.shortestBoundMs() / BEATS_PER_BOUND);
+    }
+    // This reply may bring a shorter bound than the last heartbeat went by.
+    for (Name apex : subscriber.due) {
+      if (replica.zones().snapshot().get(apex) instanceof Zone zone) {
+        nextHeartbeat = Math.min(nextHeartbeat, now + zone.info().staleAfterMs() / BEATS_PER_BOUND);
+      }
     }
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
     return new PartialCommand.Answer(subscriber.island, maxBytes, heartbeat);
