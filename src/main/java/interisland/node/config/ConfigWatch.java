@@ -5,6 +5,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Refusal;
+import interisland.dns.access.Access;
 import interisland.dtn.tcp.TcpAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,6 +35,10 @@ public final class ConfigWatch {
   private final Consumer<NodeConfig> taker;
   private final Map<String, Object> started;
   private final Conditions restarts;
+
+  /** A gateway keeps the one that it started with, and changes it in place. */
+  private final Optional<Access> access;
+
   private NodeConfig config;
   private List<Object> seen = List.of();
   private int pollsToRetry;
@@ -45,6 +51,7 @@ public final class ConfigWatch {
     this.config = config;
     this.alarms = alarms;
     this.taker = taker;
+    access = config.gateway().map(GatewayConfig::access);
     started = readAtStart(config);
     restarts = new Conditions(alarms, 1);
   }
@@ -83,7 +90,19 @@ public final class ConfigWatch {
       }
     } catch (Refusal | UncheckedIOException e) {
       pollsToRetry = RETRY_POLLS;
+      access.ifPresent(this::revoke);
       alarms.raise(ALARM, config.node(), "the last good config stays in force: " + e.getMessage());
+    }
+  }
+
+  /** A fault elsewhere, such as a table that names a deleted key, must not keep that key valid. */
+  private void revoke(Access inForce) {
+    try {
+      Secrets.read(config.secretsFile())
+          .island()
+          .ifPresent(kept -> inForce.revokeAllBut(kept.tokens(), kept.tsigKeys()));
+    } catch (Refusal | UncheckedIOException e) {
+      LOG.debug("the secrets file has a fault, so nothing is revoked: {}", e.getMessage());
     }
   }
 

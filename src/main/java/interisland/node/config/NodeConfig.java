@@ -63,6 +63,11 @@ public record NodeConfig(
     return Section.read(file, top -> read(top, federations));
   }
 
+  /** The sources begin with the node's file, the federation file and this. */
+  Path secretsFile() {
+    return sources.get(2);
+  }
+
   private static NodeConfig read(Section top, Function<Path, FederationFile.Contents> federations) {
     FederationFile.Contents contents = federations.apply(top.key("federation").path());
     Federation federation = contents.federation();

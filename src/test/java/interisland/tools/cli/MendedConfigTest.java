@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
+import interisland.dns.Name;
+import interisland.dns.access.Access;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
 import java.io.IOException;
@@ -107,5 +109,34 @@ class MendedConfigTest {
     assertThat(
             Commands.commandLine("init").setOut(new PrintWriter(Writer.nullWriter())).execute(all))
         .isZero();
+  }
+
+  @Test
+  void aDeletedKeyIsRevokedThoughTheConfigStillNamesIt(@TempDir Path folder) throws IOException {
+    init(folder, "earth", "--number=1");
+    Path config = folder.resolve("earth-1.toml");
+    Path secrets = folder.resolve("secrets.toml");
+    String without = Files.readString(secrets) + tsig("kept.");
+    Files.writeString(secrets, without + tsig("gone."));
+    Files.writeString(
+        config,
+        Files.readString(config) + "\n[[secondaries]]\naddress = '192.0.2.1:53'\nkey = 'gone.'\n");
+    NodeConfig running = NodeConfig.read(config);
+    Access access = running.gateway().orElseThrow().access();
+    Alarms alarms = new Alarms();
+    ConfigWatch watch = new ConfigWatch(running, alarms, _ -> {});
+
+    Files.writeString(secrets, without + tsig("new."));
+    watch.poll();
+
+    assertThat(alarms.active()).singleElement().asString().contains("bad-config");
+    assertThat(List.of("kept.", "gone.", "new."))
+        .filteredOn(name -> access.key(Name.of(name)).isPresent())
+        .containsExactly("kept.");
+  }
+
+  private static String tsig(String name) {
+    return "\n[[tsig]]\nkey = 'hmac-sha256:%s:%s'\nrights = ['transfer']\n"
+        .formatted(name, "A".repeat(40));
   }
 }
