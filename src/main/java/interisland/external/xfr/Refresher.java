@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Failures;
+import interisland.base.time.AgreedTime;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
@@ -230,20 +231,25 @@ public final class Refresher {
 
   /**
    * A primary can go back and pass our serial between two checks, which only its records show. So
-   * each zone is compared whole once in its bound. A leader that has yet to do so waits for a time
-   * that the zone's name fixes, so that changes of leader neither put it off for good nor hasten
-   * it.
+   * each zone is compared whole once in its bound, and after a gap in its checks, but at most
+   * hourly. A leader that has yet to do so waits for a time that the zone's name fixes, so that
+   * changes of leader neither put it off for good nor hasten it.
    */
   private boolean isAuditDue(Source source, long now) {
     Upstream.Standing standing = standing(source);
     long period = Math.max(LEAST_AUDIT_PERIOD_MS, standing.staleAfterMs());
+    boolean afterGap =
+        standing.trouble() instanceof RefreshFailure trouble
+            ? trouble.kind() == RefreshFailure.Kind.UNREACHABLE
+            : now - standing.confirmedAt()
+                > 2 * timer(source, REFRESH_FROM_END) + AgreedTime.TOLERANCE_MS;
     Long last = copiedAt.get(source.apex());
     if (last != null && last <= now) {
-      return now - last >= period;
+      return now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
     }
     long phase =
         Math.floorMod(new SplittableRandom(source.apex().toString().hashCode()).nextLong(), period);
-    return (now + phase) / period > (standing.confirmedAt() + phase) / period;
+    return afterGap || (now + phase) / period > (standing.confirmedAt() + phase) / period;
   }
 
   private void note(Source source, Throwable failure, long at) {

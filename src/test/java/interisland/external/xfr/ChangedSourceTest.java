@@ -5,8 +5,10 @@ import static interisland.external.xfr.Rig.records;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.file.RecordText;
 import java.nio.file.Path;
 import java.util.List;
@@ -207,5 +209,23 @@ class ChangedSourceTest {
       assertThat(requireNonNull(rig.held().get(EARTH)).soa()).isEqualTo(Rig.soa(EARTH, serial));
       assertThat(rig.alarms()).isEmpty();
     }
+  }
+
+  @Test
+  void aPrimaryThatWentBackWhileItWasOutOfReachIsFoundOutAtOnce() {
+    rig.order(new OwnZoneCommand.SetBound(Rig.EARTH, 100 * Rig.BOUND_MS));
+    rig.scheduler.runFor(Rig.BOUND_MS);
+    rig.dialer.deadHost = Rig.PRIMARY.host();
+    publish(1);
+    rig.dialer.deadHost = "";
+    publish(4, NEW);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @Test
+  @KnownBug("primary-back-between-checks")
+  void soIsOneThatMissedNoCheck() {
+    publish(4, NEW);
+    assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
   }
 }
