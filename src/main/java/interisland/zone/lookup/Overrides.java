@@ -165,10 +165,39 @@ public final class Overrides {
     return zone.find(key, length, Name.hash(key, 0, length), link.node) != null;
   }
 
-  /** The SOA and NS sets at an apex make the zone, and its secondaries ask for them. */
+  /**
+   * Whether the set is one that makes a zone. Its secondaries ask for SOA and NS, and a validator
+   * needs DNSKEY and DS for every name below.
+   */
   static boolean leavesToZone(Zones zones, ChainStep link, int type) {
-    Zone zone = type == Type.SOA || type == Type.NS ? zones.get(link.toName()) : null;
-    return zone != null && zone.whole();
+    return switch (type) {
+      case Type.SOA, Type.NS -> zones.get(link.toName()) instanceof Zone zone && zone.whole();
+      case Type.DNSKEY ->
+          isApex(zones, link.toName())
+              && of(zones, link.toName()).stream().noneMatch(record -> record.type() == type);
+      case Type.DS -> isApex(zones, link.toName()) || mayLeadToCut(zones, link.toName());
+      default -> false;
+    };
+  }
+
+  private static boolean isApex(Zones zones, Name name) {
+    Zone zone = zones.get(name);
+    return zone == null ? Delegations.isSuffix(zones, name) : !Delegations.isResolvers(zone);
+  }
+
+  /** Whether the name is known to be a cut, or to exist and be no alias. */
+  private static boolean mayLeadToCut(Zones zones, Name name) {
+    Zone around = zones.enclosing(name);
+    Verdict verdict =
+        around == null || Delegations.isResolvers(around) ? null : around.verdict(name);
+    return verdict != null
+        && switch (verdict.kind()) {
+          case DELEGATED ->
+              verdict.records().stream()
+                  .anyMatch(record -> record.type() == Type.NS && record.owner().equals(name));
+          case EXISTS -> !Admission.has(verdict.records(), Type.CNAME);
+          case ABSENT, REDIRECTED -> false;
+        };
   }
 
   /** The name whose override is held under this key. */

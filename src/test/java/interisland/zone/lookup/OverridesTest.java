@@ -92,4 +92,19 @@ class OverridesTest {
         .containsExactly("earth. 60 IN A 10.3.0.1");
     assertThat(Rig.section(rig.ask("earth.", "MX"), Section.ANSWER)).isEmpty();
   }
+
+  @Test
+  void theSetsThatLinkZonesAreLeftToThem() {
+    String ds = "DS 1 13 2 " + "AB".repeat(32);
+    rig.zone("earth.", 7, "lab NS ns.test.\nlab %1$s\nout NS ns.test.\nout %1$s\n".formatted(ds));
+    rig.zone("lab.earth.", 1, "@ DNSKEY 257 3 13 " + "A".repeat(86) + "==\n");
+    override("lab.earth.");
+    override("out.earth.");
+    assertThat(
+            List.of(
+                rig.ask("lab.earth.", "DNSKEY"),
+                rig.ask("lab.earth.", "DS"),
+                rig.ask("out.earth.", "DS")))
+        .allMatch(reply -> reply.getSection(Section.ANSWER).size() == 1);
+  }
 }
