@@ -4,12 +4,13 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
-import interisland.dns.Name;
 import interisland.ticket.Host;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
-import interisland.zone.lookup.Answer;
+import interisland.ticket.TicketIssuer.Pending;
 import interisland.zone.lookup.Lookup;
+import interisland.zone.lookup.Query;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * at its first try. The ticket is durable before the wait begins. If the name comes in time, the
  * ticket is handed on as spent, and the caller looks the name up again. Any thread may call.
  */
-public final class HeldMisses implements TicketIssuer {
+public final class HeldMisses {
   /** Past either limit, a miss gets its ticket at once. */
   static final int MAX_HELD = 1024;
 
@@ -34,17 +35,15 @@ public final class HeldMisses implements TicketIssuer {
   private static final class Held {
     final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
     final Host host;
-    final Name name;
-    final int type;
+    final Query query;
     final long deadlineNanos;
 
     /** The position of the last view that lacked the name. */
     long missedAt = -1;
 
-    Held(Host host, Name name, int type, long deadlineNanos) {
+    Held(Host host, Query query, long deadlineNanos) {
       this.host = host;
-      this.name = name;
-      this.type = type;
+      this.query = query;
       this.deadlineNanos = deadlineNanos;
     }
   }
@@ -73,14 +72,15 @@ public final class HeldMisses implements TicketIssuer {
     wait = longest;
   }
 
-  @Override
-  public CompletableFuture<Pending> issue(
-      Requester requester, Name name, int type, boolean confirm) {
-    CompletableFuture<Pending> issued = issuer.issue(requester, name, type, confirm);
+  /** As {@link TicketIssuer#issue}. The caller may use the query again at once. */
+  CompletableFuture<Pending> issue(Query query, InetAddress client) {
+    CompletableFuture<Pending> issued =
+        issuer.issue(new Requester(client, null), query.name(), query.type(), false);
     Duration longest = wait;
     if (longest.isZero()) {
       return issued;
     }
+    Query kept = query.copy();
     long deadlineNanos = loop.nanos() + longest.toNanos();
     long dueBy = clock.now() + clock.during(longest.toMillis());
     return issued.thenCompose(
@@ -88,7 +88,7 @@ public final class HeldMisses implements TicketIssuer {
           if (ticket.spent() || ticket.expectedAt().at().orElse(Long.MAX_VALUE) > dueBy) {
             return issued;
           }
-          Held miss = new Held(Host.of(requester.address()), name, type, deadlineNanos);
+          Held miss = new Held(Host.of(client), kept, deadlineNanos);
           loop.execute(() -> hold(miss));
           return miss.arrived.thenApply(
               arrived -> new Pending(ticket.id(), ticket.expectedAt(), arrived));
@@ -119,9 +119,7 @@ public final class HeldMisses implements TicketIssuer {
   /** Ends the wait if the name has come or the time is up, and says whether it did. */
   private boolean release(Held miss, View view) {
     boolean arrived =
-        miss.missedAt != view.position()
-            && Lookup.answer(view.zones(), miss.name, miss.type, clock.now()).status()
-                != Answer.Status.MISS;
+        miss.missedAt != view.position() && !Lookup.misses(view.zones(), miss.query, clock.now());
     miss.missedAt = view.position();
     if (!arrived && loop.nanos() - miss.deadlineNanos < 0) {
       return false;

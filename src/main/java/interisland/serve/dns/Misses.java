@@ -4,12 +4,12 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.state.Views;
 import interisland.ticket.Host;
-import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Query;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Misses {
 
-  private final TicketIssuer desk;
+  private final BiFunction<Query, InetAddress, CompletableFuture<TicketIssuer.Pending>> desk;
   private final Views views;
   private final MissionClock clock;
   private final Loop loop;
@@ -27,7 +27,12 @@ final class Misses {
   private final WaitingMisses waiting = new WaitingMisses();
 
   /** The respondent is its own, for the replies that had to wait. */
-  Misses(TicketIssuer desk, Views views, MissionClock clock, Loop loop, QueryProcessor late) {
+  Misses(
+      BiFunction<Query, InetAddress, CompletableFuture<TicketIssuer.Pending>> desk,
+      Views views,
+      MissionClock clock,
+      Loop loop,
+      QueryProcessor late) {
     this.views = views;
     this.clock = clock;
     this.desk = desk;
@@ -59,8 +64,7 @@ final class Misses {
   /** As {@link #answer}, for a miss that was not refused. */
   @Nullable CompletableFuture<byte[]> admit(
       Query query, InetAddress client, QueryProcessor caller) {
-    CompletableFuture<TicketIssuer.Pending> ticket =
-        desk.issue(new Requester(client, null), query.name(), query.type(), false);
+    CompletableFuture<TicketIssuer.Pending> ticket = desk.apply(query, client);
     if (ticket.state() == Future.State.SUCCESS && !ticket.resultNow().spent()) {
       caller.pending(query, ticket.resultNow());
       return null;

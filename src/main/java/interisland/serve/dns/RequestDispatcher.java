@@ -10,7 +10,6 @@ import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
-import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
 import interisland.zone.lookup.Uses;
@@ -43,7 +42,7 @@ public final class RequestDispatcher {
       Fence fence,
       Loop loop,
       Access access,
-      TicketIssuer desk,
+      HeldMisses desk,
       SignedRequests exchange,
       MissionClock clock,
       Uses used) {
@@ -56,8 +55,7 @@ public final class RequestDispatcher {
     this.respondent = newRespondent();
     this.misses =
         new Misses(
-            (requester, name, type, confirm) ->
-                counted(name, desk.issue(requester, name, type, confirm)),
+            (query, client) -> counted(query.name(), desk.issue(query, client)),
             fence,
             clock,
             loop,

@@ -48,6 +48,14 @@ public final class Lookup {
         walk.uncut());
   }
 
+  /** Whether a DNS query misses. Without RD, it needs no zone but the first. */
+  public static boolean misses(Zones zones, Query query, long now) {
+    Walk walk = new Walk(_ -> {});
+    walk.ask(query.name, query.nameLength, query.hash, null);
+    return walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now)
+        == Answer.Status.MISS;
+  }
+
   static List<Answer.Source> sources(Walk walk, Zones zones) {
     List<Answer.Source> sources = new ArrayList<>();
     for (Zone zone : walk.zonesRead()) {

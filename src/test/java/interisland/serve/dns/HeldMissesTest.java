@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 class HeldMissesTest {
@@ -70,5 +73,18 @@ class HeldMissesTest {
     assertTicket();
     expect(Expectation.SILENT);
     assertTicket();
+  }
+
+  @Test
+  void aQueryWithoutRecursionDoesNotWaitForTheTargetOfItsAlias() throws IOException {
+    node.held.waitFor(LONG);
+    Message query = new Message(query("alias.luna.", Type.A));
+    query.getHeader().unsetFlag(Flags.RD);
+    send(client, query.toWire());
+    send(client, query("a.earth.", Type.A));
+    assertThat(receive(client).getRcode()).isEqualTo(Rcode.NOERROR);
+
+    node.fence.publish(island.withLuna("alias.luna. 60 IN CNAME www.far."));
+    assertThat(receive(client).getSection(Section.ANSWER)).hasSize(1);
   }
 }

@@ -139,7 +139,10 @@ final class SocketIsland implements AutoCloseable {
     }
     ledger.create(earth.finish(), new ZoneInfo("earth", 1000, 0, false), 1);
     zones.setClaims(
-        List.of(new Claim(EARTH, "earth", true), new Claim(Name.of("luna."), "luna", false)));
+        List.of(
+            new Claim(EARTH, "earth", true),
+            new Claim(Name.of("luna."), "luna", false),
+            new Claim(Name.of("far."), "far", false)));
     for (Node node : nodes) {
       node.fence.publish(new View(serial, voters, zones.snapshot()));
       node.fence.useSecret(new byte[32]);
@@ -176,10 +179,11 @@ final class SocketIsland implements AutoCloseable {
         .join();
   }
 
-  /** Makes a view in which {@code luna.} is whole and empty, which the caller publishes. */
-  View withLuna() {
+  /** Makes a view in which {@code luna.} is whole, which the caller publishes. */
+  View withLuna(String... records) {
     ZoneInfo info = new ZoneInfo("luna", 1000, 0, false);
-    CompletableFuture.runAsync(() -> ledger.create(Island.build("luna.", 1), info, 1), stateLoop)
+    CompletableFuture.runAsync(
+            () -> ledger.create(Island.build("luna.", 1, records), info, 1), stateLoop)
         .join();
     return next();
   }
