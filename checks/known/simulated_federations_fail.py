@@ -12,7 +12,6 @@ SOUND_SEED = 1
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
     "streams-stall-after-an-exile": (5119700, "was 0% full"),
-    "restored-names-pass-for-a-fork": (5105346, "forked-history"),
     "directories-differ-after-a-rollback": (5104074, "never agrees on keys"),
     "bad-letter-outlasts-a-rollback": (5119747, "bad-letter"),
     "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),

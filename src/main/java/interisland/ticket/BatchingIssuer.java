@@ -204,6 +204,10 @@ public final class BatchingIssuer implements TicketIssuer {
   private final class Round {
     private final List<Miss> fresh = new ArrayList<>();
     private final List<Pending> ids = new ArrayList<>();
+
+    /** A store that has gone back to its checkpoint may lack answers that were shown. */
+    private final boolean rebuilding = views.latest().position() > replica.position();
+
     private final Terms terms = tickets.terms();
     private final boolean current = tickets.hasUsedOwnSecret();
     private final boolean open =
@@ -227,7 +231,9 @@ public final class BatchingIssuer implements TicketIssuer {
       byte[] fingerprint = terms.ids().fingerprint(application);
       Ticket ticket = terms.stored().latest(application, fingerprint);
       boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
-      if (ticket != null && pending && tickets.standing.covers(ticket)) {
+      if (rebuilding && application.question().confirm()) {
+        log.add(miss, false);
+      } else if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);
       } else if (!open || (ticket != null && !(pending && hasDerivedId(ticket, fingerprint)))) {
         log.add(miss, false);

@@ -33,6 +33,8 @@ final class Resolution {
   /** Passing over this many tickets costs about as much as looking at one. */
   private static final int PASSED_FOR_ONE = 32;
 
+  private static final Wake NO_REPLY = new Wake(Name.ROOT, Arrival.OTHER, 0, 0);
+
   /** What becomes of a question's tickets: they wait for a name, or with null are answered. */
   private record Fate(@Nullable Name awaited, boolean homeless) {}
 
@@ -41,6 +43,7 @@ final class Resolution {
   private final TicketStore ticketStore;
   private final Consumer<TicketRequest> delivered;
   private final Wakes wakes;
+  private final LateTickets late;
 
   /** The consumer hears of each ticket that enters its inbox. */
   Resolution(
@@ -53,6 +56,7 @@ final class Resolution {
     this.ticketStore = ticketStore;
     this.delivered = delivered;
     wakes = new Wakes(replica.store());
+    late = new LateTickets(replica.store(), partials);
   }
 
   void flush() {
@@ -61,8 +65,15 @@ final class Resolution {
 
   void wake(Name name, Arrival arrival) {
     if (ticketStore.open() > 0) {
-      wakes.add(new Wake(name, arrival, replica.time()));
+      wakes.add(
+          new Wake(
+              name, arrival, replica.time(), late.arrived(name, arrival, ticketStore.issued())));
     }
+  }
+
+  /** Notes a new ticket that is pending. */
+  void waits(Ticket ticket) {
+    late.waits(ticket, ticket.awaited());
   }
 
   void wakeWithin(Name apex) {
@@ -99,18 +110,24 @@ final class Resolution {
     List<Ticket> woken =
         read.tickets().stream().filter(each -> wakes.isSurveyed(each.awaited())).toList();
     wakes.surveyReached(read.next());
-    lookAt(woken, new Wake(Name.ROOT, Arrival.OTHER, 0));
+    lookAt(woken, NO_REPLY);
     return woken.size() + (int) Math.min(limit, read.work() / PASSED_FOR_ONE);
   }
 
   private void lookAt(List<Ticket> tickets, Wake wake) {
     Map<Question, Fate> fates = new TreeMap<>(QUESTIONS);
+    Map<Question, Fate> ofLater = new TreeMap<>(QUESTIONS);
     for (Ticket ticket : tickets) {
-      Fate fate = fates.computeIfAbsent(ticket.question(), question -> decide(question, wake));
+      Question question = ticket.question();
+      Fate fate =
+          question.confirm() && ticket.number() > wake.through()
+              ? ofLater.computeIfAbsent(question, _ -> decide(question, NO_REPLY))
+              : fates.computeIfAbsent(question, _ -> decide(question, wake));
       if (fate.awaited == null) {
         answer(ticket, fate.homeless);
       } else if (!fate.awaited.equals(ticket.awaited())) {
         ticketStore.move(ticket, fate.awaited);
+        late.waits(ticket, fate.awaited);
       }
     }
   }

@@ -24,7 +24,7 @@ public final class TicketLoader implements AutoCloseable {
   }
 
   public void wake(Name name, Arrival arrival, long at) {
-    wakes.add(new Wakes.Wake(name, arrival, at));
+    wakes.add(new Wakes.Wake(name, arrival, at, 0));
   }
 
   public void wakeWithin(Name apex) {

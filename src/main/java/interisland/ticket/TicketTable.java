@@ -44,7 +44,9 @@ enum TicketTable {
   /** Inbox, to its {@link ReaderPlaces}. */
   READERS(24),
   /** Inbox and the last seq of a page, for its {@link ReaderPlaces}. */
-  PAGE_ENDS(25);
+  PAGE_ENDS(25),
+  /** Name, to the number of a ticket; see {@link LateTickets}. */
+  LATE_TICKETS(26);
 
   private final int code;
 

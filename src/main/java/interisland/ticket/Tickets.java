@@ -411,6 +411,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     Turn turn = Turn.of(ticketStore.counts.pending(address), ticketStore.counts.issuedTo(address));
     Ticket ticket = ticketStore.add(application, fingerprint, stamp, answer.last());
     if (question.isMissedBy(answer, replica.island())) {
+      loaded().resolution.waits(ticket);
       boolean confirming = answer.status() != Answer.Status.MISS;
       return new Added(ticket, partials.want(answer.last(), question.type(), confirming, turn));
     }

@@ -24,18 +24,28 @@ final class Wakes {
    * Why a name's tickets are to be looked at.
    *
    * @param at the mission time of the arrival, or 0 if that is not known
+   * @param through the number of the last ticket that is older than the request
    */
-  record Wake(Name name, Arrival arrival, long at) {
+  record Wake(Name name, Arrival arrival, long at, long through) {
     private static final Arrival[] ARRIVALS = Arrival.values();
 
     static Wake read(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
-      return new Wake(Name.fromWire(in.sized()), ARRIVALS[in.u8()], in.varint());
+      return new Wake(
+          Name.fromWire(in.sized()),
+          ARRIVALS[in.u8()],
+          in.varint(),
+          in.remaining() == 0 ? 0 : in.varint());
     }
 
     @SuppressWarnings("EnumOrdinal") // the order is the format
     byte[] toBytes() {
-      return new ByteWriter().sized(name.wire()).u8(arrival.ordinal()).varint(at).toBytes();
+      return new ByteWriter()
+          .sized(name.wire())
+          .u8(arrival.ordinal())
+          .varint(at)
+          .varint(through)
+          .toBytes();
     }
   }
 

@@ -64,7 +64,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private final Stopwatch stopwatch = new Stopwatch(this);
   private final Timekeeper timekeeper = new Timekeeper(this, stopwatch);
   private volatile long epoch;
-  private long position;
+  private volatile long position;
   private long time;
 
   /** The elapsed time at the gateway that proposed the command being applied, when it did so. */

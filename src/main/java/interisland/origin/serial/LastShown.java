@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last version that an island showed at an apex. It is stored only while the apex shows none.
  *
- * @param digest the hash of its records, or null if the island did not know them all
+ * @param digest the hash of its records, or only its start for a partial replica; null if it is not
+ *     known
  */
 public record LastShown(
     String origin, long epoch, long sequence, int serial, byte @Nullable [] digest) {
@@ -56,7 +57,16 @@ public record LastShown(
   /** Whether the zone is known to have other records than this version. */
   boolean differsFrom(Zone zone) {
     byte[] other = digestOf(zone);
-    return digest != null && other != null && !Arrays.equals(digest, other);
+    if (digest == null || other == null) {
+      return false;
+    }
+    int known = Math.min(digest.length, other.length);
+    return !Arrays.equals(digest, 0, known, other, 0, known);
+  }
+
+  /** Whether both digests are known, so that {@link #differsFrom} is sure either way. */
+  boolean isComparableWith(Zone zone) {
+    return digest != null && digestOf(zone) != null;
   }
 
   void write(Store store, Name apex) {

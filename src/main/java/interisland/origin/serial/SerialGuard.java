@@ -231,12 +231,14 @@ public final class SerialGuard implements StateModule<Rewind> {
   }
 
   /**
-   * Whether the same serial now stands for other records, which a secondary would not notice. A
-   * replica never continues a local zone, though a partial one has no digest to prove that.
+   * Whether the same serial now stands for other records, which a secondary would not notice. Where
+   * no digest can tell, a replica is taken not to continue a local zone.
    */
   private boolean hasOtherRecords(Zone zone, LastShown last) {
     return last.differsFrom(zone)
-        || (last.origin().equals(replica.island()) && hadLocal.test(zone.apex()));
+        || (!last.isComparableWith(zone)
+            && last.origin().equals(replica.island())
+            && hadLocal.test(zone.apex()));
   }
 
   private boolean isOwn(Zone zone) {

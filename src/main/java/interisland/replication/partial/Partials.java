@@ -287,6 +287,14 @@ public final class Partials implements StateModule<PartialCommand> {
     return Misses.isWithheld(zone, name) || (origin != null && origin.isOutstanding(name));
   }
 
+  /** Whether a request for the name has left, and its reply has yet to take effect. */
+  public boolean isRequested(Name name, int type) {
+    Zones zones = replica.zones().snapshot();
+    String island = Misses.islandOf(zones, Misses.anchor(zones, name, type));
+    Origin origin = island == null ? null : asking.find(island);
+    return origin != null && origin.isRequested(name);
+  }
+
   /** Whether our own resolver is to bring a missing name. It changes nothing. */
   public boolean isBeingResolved(Name name, int type) {
     Zones zones = replica.zones().snapshot();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryStore;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.base.time.AgreedTime;
 import interisland.base.time.MissionClock;
@@ -13,9 +15,12 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.zone.ZoneEditor;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A one-node island for tests of subjects: its log commits each command a moment after it is
@@ -49,6 +54,9 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   /** How far the island's other nodes have applied. */
   public long appliedByMajority = Long.MAX_VALUE;
+
+  /** If set, the latest view, as on a node that has gone back to its checkpoint. */
+  public @Nullable View keptView;
 
   private long position;
 
@@ -110,6 +118,20 @@ public final class LocalReplica implements ReplicatedLog, Views {
   public Runnable snapshot(Path emptyFolder) {
     state.checkpoint(emptyFolder).run();
     return () -> state.restore(emptyFolder, position, VOTERS);
+  }
+
+  /** As {@link #snapshot}, and the store goes back too. */
+  public Runnable copyMemory(Path emptyFolder) {
+    Runnable back = snapshot(emptyFolder);
+    Store store = state.store();
+    List<Page.Row> rows = new ArrayList<>();
+    store.scan(new byte[0], new byte[] {-1}, (key, value) -> rows.add(new Page.Row(key, value)));
+    return () -> {
+      Stream.of(Keyspace.values())
+          .forEach(each -> store.deletePrefix(new byte[] {(byte) each.code()}));
+      rows.forEach(row -> store.put(row.key(), row.value()));
+      back.run();
+    };
   }
 
   @Override
@@ -177,7 +199,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   @Override
   public View latest() {
-    return state.view();
+    return keptView == null ? state.view() : keptView;
   }
 
   @Override

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Jimfs;
 import interisland.base.codec.ByteWriter;
-import interisland.base.store.Keyspace;
-import interisland.base.store.Page;
-import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
@@ -34,6 +31,7 @@ import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import interisland.zone.file.RecordText;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
@@ -357,6 +355,21 @@ public final class Archipelago {
           });
     }
 
+    /** Commits one transaction of records in text form. */
+    void change(String apex, List<String> deletes, String... adds) {
+      replica.entry(
+          () -> {
+            Draft draft = ledger.draft(Name.of(apex));
+            Rr soa = draft.soa();
+            draft.apply(
+                new Delta(
+                    Serials.with(soa, Serials.of(soa) + 1),
+                    deletes.stream().map(RecordText::parse).toList(),
+                    Stream.of(adds).map(RecordText::parse).toList()));
+            ledger.commit(draft);
+          });
+    }
+
     void edit(String apex) {
       edit(apex, 1, 1, 4);
     }
@@ -381,16 +394,7 @@ public final class Archipelago {
 
     /** The same for a running machine, which then goes on as if nothing had happened. */
     Runnable copyMemory(Path emptyFolder) {
-      Runnable back = replica.snapshot(emptyFolder);
-      Store store = replica.state.store();
-      List<Page.Row> rows = new ArrayList<>();
-      store.scan(new byte[0], new byte[] {-1}, (key, value) -> rows.add(new Page.Row(key, value)));
-      return () -> {
-        Stream.of(Keyspace.values())
-            .forEach(each -> store.deletePrefix(new byte[] {(byte) each.code()}));
-        rows.forEach(row -> store.put(row.key(), row.value()));
-        back.run();
-      };
+      return replica.copyMemory(emptyFolder);
     }
 
     /** Becomes what a restore from a backup of this moment would be, and is resumed. */

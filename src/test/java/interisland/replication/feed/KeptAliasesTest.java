@@ -3,20 +3,15 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.dns.Delta;
 import interisland.dns.Name;
-import interisland.dns.Rr;
-import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.file.RecordText;
-import interisland.zone.journal.Draft;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
@@ -135,17 +130,7 @@ class KeptAliasesTest {
   }
 
   private void editIn(String apex, List<String> deletes, String... adds) {
-    earth.replica.entry(
-        () -> {
-          Draft draft = earth.ledger.draft(Name.of(apex));
-          Rr soa = draft.soa();
-          draft.apply(
-              new Delta(
-                  Serials.with(soa, Serials.of(soa) + 1),
-                  deletes.stream().map(RecordText::parse).toList(),
-                  Stream.of(adds).map(RecordText::parse).toList()));
-          earth.ledger.commit(draft);
-        });
+    earth.change(apex, deletes, adds);
     sea.run(70_000);
   }
 }

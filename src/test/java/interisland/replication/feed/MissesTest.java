@@ -262,4 +262,37 @@ class MissesTest {
     sea.run(100_000);
     assertThat(serial()).isEqualTo(Serials.of(earth.zone("earth").soa()));
   }
+
+  @Test
+  void aZoneThatTurnsPartialBehindItsReplyConfirmsNoOldDenial() {
+    Name name = Name.of("rover.earth");
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth.", earth, mars);
+    mars.replica.entry(() -> marsPartials.keep(marsPartials.lookUp(name, Type.A)));
+    sea.network.lost = message -> message.channel() == Transport.Channel.DELTA;
+    earth.change("earth.", List.of(), "rover.earth. 60 IN A 10.0.0.7");
+    Requester host = new Requester(InetAddress.getLoopbackAddress(), null);
+    mars.replica.await(desk.issue(host, name, Type.A, true));
+    sea.run(2000);
+    assertThat(tickets.open()).isOne();
+
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+
+    assertThat(sea.scheduler.runUntil(() -> tickets.open() == 0, 60_000)).isTrue();
+    assertThat(marsPartials.lookUp(name, Type.A).status()).isEqualTo(Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchedNamesShowAtAnotherOriginsSerialOnlyIfTheZoneIsTheSame(boolean same) {
+    Name apex = Name.of("shop.earth");
+    sea.network.open = (_, _) -> false;
+    mars.add("shop.earth", same ? 3 : 4);
+    mars.replica.entry(() -> mars.remove(apex));
+    earth.add("shop.earth", 3);
+    sea.network.open = (_, _) -> true;
+
+    assertThat(ask("host1.shop.earth").status())
+        .isEqualTo(same ? Answer.Status.OK : Answer.Status.MISS);
+  }
 }

@@ -11,9 +11,11 @@ import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.lookup.Answer;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
@@ -228,5 +230,53 @@ class ConfirmationsTest {
       mars.copy(earth, "earth.");
     }
     earth.replica.entry(() -> earth.ledger.remove(Name.of("child.earth.")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDenialConfirmsOnlyTheTicketsFromBeforeItsRequest(boolean whole) {
+    earth.create("earth.");
+    if (whole) {
+      mars.copy(earth, "earth.");
+    }
+    world.network.delayMs = 10_000;
+    String first = mars.ask(host(1), NAME, true);
+    world.scheduler.runFor(16_000);
+    String second = mars.ask(host(2), NAME, true);
+    String plain = whole ? first : mars.ask(host(3), NAME, false);
+    world.scheduler.runFor(6000);
+
+    assertThat(List.of(first, plain)).allMatch(mars::isAnswered);
+    assertThat(mars.isAnswered(second)).isFalse();
+    String third = mars.ask(host(4), NAME, true);
+    world.scheduler.runFor(21_000);
+    assertThat(mars.isAnswered(second)).isTrue();
+    assertThat(mars.isAnswered(third)).isFalse();
+    world.scheduler.runFor(21_000);
+    assertThat(mars.isAnswered(third)).isTrue();
+    assertThat(mars.partials.requestsSent()).isEqualTo(3);
+  }
+
+  @Test
+  void aGatewayThatRebuildsItsTicketsGivesNoOldOneToConfirm(@TempDir Path folder) {
+    earth.create("earth.");
+    mars.copy(earth, "earth.");
+    world.link(false);
+    String old = mars.ask(host(1), NAME, true);
+    Runnable goBack = mars.replica.copyMemory(folder);
+    long checkpoint = mars.replica.state.position();
+    world.link(true);
+    world.settle();
+    assertThat(mars.isAnswered(old)).isTrue();
+
+    mars.replica.stalled = true;
+    mars.replica.keptView = mars.replica.latest();
+    goBack.run();
+    mars.replica.state.restore(folder, checkpoint, mars.replica.latest().voters());
+    world.settle();
+    var next = mars.desk.issue(host(1), Name.of(NAME), Type.A, true);
+    world.settle();
+
+    assertThat(next).isNotDone();
   }
 }

@@ -7,6 +7,7 @@ import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Reply;
+import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Zone;
@@ -102,12 +103,7 @@ class RecoveryTest {
     String ticket = mars.ask("other.earth");
     world.settle();
     if (historyIsGone) {
-      for (int i = 0; i < 200; i++) {
-        Rr blob = new Rr(Name.of(i + ".blobs.earth"), 999, 60, new byte[60_000]);
-        earth.edit("earth.", List.of(), List.of(blob));
-      }
-      earth.replica.entry(() -> earth.ledger.release(APEX, earth.zone("earth.").head().sequence()));
-      assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(2);
+      outliveHistory();
     }
     earth.replica.entry(earth.partials::restored);
     world.network.lost = _ -> false;
@@ -224,5 +220,62 @@ class RecoveryTest {
     assertThat(held.names())
         .hasSize(MANY)
         .allMatch(name -> held.verdict(name).equals(current.verdict(name)));
+  }
+
+  private void outliveHistory() {
+    for (int i = 0; i < 200; i++) {
+      Rr blob = new Rr(Name.of(i + ".blobs.earth"), 999, 60, new byte[60_000]);
+      earth.edit("earth.", List.of(), List.of(blob));
+    }
+    earth.replica.entry(() -> earth.ledger.release(APEX, earth.zone("earth.").head().sequence()));
+    assertThat(earth.ledger.oldestSequence(APEX)).isGreaterThan(2);
+  }
+
+  @Test
+  void ourOwnRestoreDoesNotPutTheOriginUnderSuspicion() {
+    world.link(false);
+    earth.edit("earth.", "-" + wildcard(3), "+" + wildcard(4));
+    outliveHistory();
+    mars.replica.entry(mars.partials::restored);
+    mars.transport.startOver();
+    earth.transport.startOver();
+    world.link(true);
+    world.scheduler.runFor(10_000);
+
+    assertThat(mars.forked).isEmpty();
+    assertShows(4);
+  }
+
+  @Test
+  void anOriginThatGoesBackAfterOurRestoreAndCannotTellIsForked() {
+    mars.replica.entry(mars.partials::restored);
+    mars.transport.startOver();
+    world.scheduler.runFor(10_000);
+    world.link(false);
+    rollBackTo(102, 103);
+    outliveHistory();
+    world.link(true);
+    world.scheduler.runFor(10_000);
+
+    assertStoppedAtFork();
+  }
+
+  /** The streams drop the seal before it, whose number they have had from the lost branch. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLateReplyOfAnotherBranchIsNotShown(int lostReplies, @TempDir Path folder) {
+    Runnable goBack = earth.replica.copyMemory(folder);
+    for (int i = 0; i < lostReplies; i++) {
+      earth.edit("earth.", "+rover.earth. 60 IN A 10.0.1." + i);
+      world.settle();
+    }
+    goBack.run();
+    world.network.lost = message -> message.channel() == Transport.Channel.REPLY;
+    earth.edit("earth.", "+lander.earth. 60 IN A 10.0.2.1");
+    mars.replica.entry(
+        () -> mars.partials.want(Name.of("rover.earth"), Type.A, false, Turn.ORDERED));
+    world.settle();
+
+    assertThat(mars.lookUp("rover.earth").status()).isEqualTo(Status.MISS);
   }
 }

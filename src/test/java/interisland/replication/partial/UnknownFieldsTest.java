@@ -36,7 +36,7 @@ class UnknownFieldsTest {
     var asking =
         new NameRequest.Message(5, List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)));
     var reply = new Reply(1, 5, true, List.of(SECTION, SECTION), List.of(WWW));
-    var late = new LateReply(1, 2, 3, List.of(SECTION));
+    var late = new LateReply(1, 2, 3, List.of(SECTION), 4);
 
     assertThat(NameRequest.Message.read(extended(asking.toBytes()))).isEqualTo(asking);
     assertThat(Reply.read(extended(reply.toBytes()))).isEqualTo(reply);
@@ -46,8 +46,9 @@ class UnknownFieldsTest {
 
   @Test
   void atTheEndOfASection() {
-    ByteReader head = new ByteReader(new LateReply(1, 2, 3, List.of()).toBytes());
-    ByteWriter message = new ByteWriter().raw(head.raw(head.remaining() - 1)).varint(2);
+    ByteReader head = new ByteReader(new LateReply(1, 2, 3, List.of(), 0).toBytes());
+    ByteWriter message =
+        new ByteWriter().raw(head.raw(head.remaining() - 1 - Integer.BYTES)).varint(2);
     message.sized(extended(SECTION.toBytes())).sized(SECTION.toBytes());
 
     assertThat(LateReply.read(message.toBytes()).sections()).containsExactly(SECTION, SECTION);

@@ -9,7 +9,6 @@ import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ReplySection.Seal;
 import interisland.replication.partial.wire.ZoneQueues;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.List;
 
@@ -33,6 +32,8 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
       }
       if (item.asked()) {
         confirm(origin, section.apex(), seal.epoch(), seal.sequence(), item.name());
+      } else {
+        origin.voidLateReplies(item.name());
       }
     }
   }
@@ -89,7 +90,7 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
   }
 
   private void settle(Origin origin, Early early) {
-    if (isAhead(origin, early) || hasLeft(origin, early)) {
+    if (hasLeft(origin, early) || !isReached(early)) {
       origin.settle(early.name);
       listener.arrived(early.name, Arrival.OTHER);
     } else {
@@ -103,14 +104,14 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
     return (zone == null || !zone.info().origin().equals(origin.island));
   }
 
+  /** Whether a feed has yet to bring the reply's version. None will to a zone that is partial. */
   private boolean isAhead(Origin origin, Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    if (zone == null || !zone.whole() || hasLeft(origin, early)) {
-      return false;
-    }
-    Head head = zone.head();
-    return early.epoch == head.epoch()
-        ? early.sequence > head.sequence()
-        : early.epoch > head.epoch();
+    return zone != null && zone.whole() && !hasLeft(origin, early) && !isReached(early);
+  }
+
+  private boolean isReached(Early early) {
+    Zone zone = replica.zones().snapshot().get(early.apex);
+    return zone != null && !ReplySection.isLater(early.epoch, early.sequence, zone.head());
   }
 }

@@ -24,6 +24,7 @@ record LateReader(
     Holdings holdings,
     ReplicaDrafts drafts,
     Repairs repairs,
+    Recovery recovery,
     EarlyReplies early,
     PartialListener listener) {
   boolean isDue(Origin origin) {
@@ -62,9 +63,26 @@ record LateReader(
         origin.applied.late = reply.number();
         origin.applied.save();
       }
-      take(origin, setAside(origin, reply));
+      if (sealed != null || origin.trail.leadsTo(reply)) {
+        take(origin, setAside(origin, reply));
+      } else {
+        reject(origin, reply);
+      }
       taken += 1 + reply.sections().stream().mapToInt(part -> part.items().size()).sum();
     }
+  }
+
+  /** Takes nothing from a reply that may be of another branch. Its names are asked for again. */
+  private void reject(Origin origin, LateReply reply) {
+    for (ReplySection section : reply.sections()) {
+      for (Item item : section.items()) {
+        Origin.Wanted wanted = origin.wanted(item.name());
+        if (wanted != null && wanted.sentAt() != 0) {
+          origin.askAgain(item.name(), wanted);
+        }
+      }
+    }
+    recovery.strayed(origin, reply);
   }
 
   /** The next late reply, if the replies before it have been shown. */

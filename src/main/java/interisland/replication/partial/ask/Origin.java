@@ -75,6 +75,7 @@ public final class Origin {
   final ZoneQueues earlyByZone;
   final ZoneQueues lateByZone;
   final RequestCounts applied;
+  final ReplyTrail trail;
   final StoredQueue reviews;
   public final RequestBacklog backlog;
   private final StateContext replica;
@@ -94,6 +95,7 @@ public final class Origin {
     earlyByZone = new ZoneQueues(store, PartialTable.EARLY_BY_ZONE.key(island).toBytes());
     lateByZone = new ZoneQueues(store, PartialTable.LATE_BY_ZONE.key(island).toBytes());
     applied = new RequestCounts(store, PartialTable.APPLIED.key(island).toBytes());
+    trail = new ReplyTrail(store, island, applied);
     reviews = new StoredQueue(store, PartialTable.TO_ASK_AGAIN.key(island).toBytes());
     backlog = new RequestBacklog(store, island);
   }
@@ -189,7 +191,10 @@ public final class Origin {
       return Arrival.HALF;
     }
     settle(name, wanted);
-    return Misses.arrival(replica, apex, name);
+    // A reply that comes before the request has left is to an earlier one.
+    return wanted == null || wanted.sentAt == 0
+        ? Arrival.OTHER
+        : Misses.arrival(replica, apex, name);
   }
 
   void forget(Name apex, Name name) {
@@ -203,6 +208,12 @@ public final class Origin {
 
   public boolean isOutstanding(Name name) {
     return wanted(name) != null;
+  }
+
+  /** Whether the name is outstanding, and its request has left. */
+  public boolean isRequested(Name name) {
+    Wanted wanted = wanted(name);
+    return wanted != null && wanted.sentAt != 0;
   }
 
   void settle(Name name) {
@@ -267,6 +278,7 @@ public final class Origin {
   void dropLateReplies() {
     late.clear();
     lateByZone.clear();
+    trail.clear();
   }
 
   /** Drops all that was under way. The outstanding names must then be asked for again. */

@@ -8,6 +8,8 @@ import interisland.replication.partial.ask.AskingAgain.Scope;
 import interisland.replication.partial.ask.Repairs.Doubt;
 import interisland.replication.partial.wire.Comparison.Finding;
 import interisland.replication.partial.wire.Comparison.Result;
+import interisland.replication.partial.wire.LateReply;
+import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.RequestCounts;
@@ -58,6 +60,7 @@ final class Recovery {
 
   /** This island was restored, so its names may be older than some that it has shown (P2). */
   void restored(Origin origin) {
+    replica.store().put(restoredKey(origin), new byte[0]);
 
     askAgain(origin, false, zone -> ReplySection.check(zone.head()) != 0);
     for (Zone zone : zonesOf(origin.island)) {
@@ -84,9 +87,24 @@ final class Recovery {
     }
   }
 
-  /** The streams have begun anew, and the origin has forgotten our names. */
+  /**
+   * The streams have begun anew, and the origin has forgotten our names. It may have gone back in
+   * time, unless our own restore is the reason.
+   */
   void restarted(Origin origin) {
-    askAgain(origin, true, _ -> true);
+    askAgain(origin, !takeRestoredMark(origin), _ -> true);
+  }
+
+  private boolean takeRestoredMark(Origin origin) {
+    boolean marked = replica.store().probe(restoredKey(origin)) != null;
+    if (marked) {
+      replica.store().delete(restoredKey(origin));
+    }
+    return marked;
+  }
+
+  private static byte[] restoredKey(Origin origin) {
+    return PartialTable.RESTORED.key(origin.island).toBytes();
   }
 
   /** Both ends have dropped all that was under way, and the origin has forgotten nothing else. */
@@ -112,6 +130,7 @@ final class Recovery {
   /** Sees that a reply, as it arrives, follows the last. If not, the origin went back in time. */
   void follow(Origin origin, Reply reply, byte[] message) {
 
+    var _ = takeRestoredMark(origin);
     RequestCounts applied = origin.applied;
     if (applied.previous != UNREAD && applied.previous != reply.extras().previous()) {
       repair(origin, true);
@@ -120,6 +139,16 @@ final class Recovery {
     }
     applied.previous = reply.extras().pulse() ? reply.extras().previous() : Reply.hash(message);
     applied.save();
+    origin.trail.add(reply);
+  }
+
+  /** A late reply follows none that came here, so its zones are compared and sent afresh. */
+  void strayed(Origin origin, LateReply reply) {
+    if (reply.sections().stream()
+        .map(ReplySection::apex)
+        .anyMatch(apex -> !repairs.has(origin, apex) && !lists.isForked(apex))) {
+      repair(origin, false);
+    }
   }
 
   private void repair(Origin origin, boolean suspect) {

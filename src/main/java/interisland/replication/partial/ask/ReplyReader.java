@@ -87,7 +87,7 @@ final class ReplyReader {
     this.recovery = recovery;
     this.leftovers = leftovers;
     early = new EarlyReplies(replica, holdings, listener);
-    late = new LateReader(replica, lists, holdings, drafts, repairs, early, listener);
+    late = new LateReader(replica, lists, holdings, drafts, repairs, recovery, early, listener);
     this.listener = listener;
   }
 
@@ -490,6 +490,7 @@ final class ReplyReader {
       StoredQueue staged = origin.staged(end.apex());
       while (work < HEAVY_ITEMS && !staged.isEmpty()) {
         ReplySection part = ReplySection.read(new ByteReader(staged.take()));
+        settleIfUnreached(origin, part, end.end());
         note(origin, part, end.end());
         work += Math.max(1, work(part));
       }
@@ -498,6 +499,19 @@ final class ReplyReader {
       }
     }
     return work;
+  }
+
+  /** A zone that was whole at its seal may have turned partial since, with older verdicts. */
+  private void settleIfUnreached(Origin origin, ReplySection part, ReplySection.@Nullable End end) {
+    Zone zone = replica.zones().snapshot().get(part.apex());
+    if (end instanceof Seal seal
+        && zone != null
+        && !zone.whole()
+        && ReplySection.isLater(seal.epoch(), seal.sequence(), zone.head())) {
+      part.items().stream()
+          .filter(Item::asked)
+          .forEach(item -> settle(origin, item.name(), Arrival.OTHER));
+    }
   }
 
   private void note(Origin origin, ReplySection part, ReplySection.@Nullable End end) {

@@ -157,7 +157,8 @@ public final class ReplyWriter {
     if (!late.isEmpty()) {
       List<ReplySection> parts = new ArrayList<>();
       late.forEach((apex, news) -> parts.add(new ReplySection(apex, false, news, null)));
-      LateReply reply = new LateReply(written.late, written.replies, written.heard, parts);
+      LateReply reply =
+          new LateReply(written.late, written.replies, written.heard, parts, written.previous);
       transport.send(subscriber.island, Transport.Channel.BULK, reply.toBytes());
       written.save();
     }

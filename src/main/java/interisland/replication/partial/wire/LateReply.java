@@ -17,15 +17,22 @@ import java.util.function.Predicate;
  * @param after the number of the last reply before it
  * @param heard the time in the latest request that the origin had
  * @param sections none has an end
+ * @param previous the {@link Reply#hash} of the last reply before it, or 0 if that is not stated
  */
-public record LateReply(long number, long after, long heard, List<ReplySection> sections) {
+public record LateReply(
+    long number, long after, long heard, List<ReplySection> sections, long previous) {
   /** A late reply's first byte. Requests share the channel. */
   public static final int TAG = 0x82;
 
   public static LateReply read(byte[] message) {
     ByteReader in = new ByteReader(message);
     in.skip(1);
-    return new LateReply(in.varint(), in.varint(), in.varint(), ReplySection.readAll(in));
+    return new LateReply(
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        ReplySection.readAll(in),
+        in.remaining() == 0 ? 0 : Integer.toUnsignedLong(in.u32()));
   }
 
   /** What this reply says of some of its names. */
@@ -37,7 +44,7 @@ public record LateReply(long number, long after, long heard, List<ReplySection> 
         parts.add(new ReplySection(section.apex(), false, items, null));
       }
     }
-    return new LateReply(number, after, heard, parts);
+    return new LateReply(number, after, heard, parts, previous);
   }
 
   /** Whether the name is an apex, and both of its zones speak of it. */
@@ -49,6 +56,6 @@ public record LateReply(long number, long after, long heard, List<ReplySection> 
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(TAG).varint(number).varint(after).varint(heard);
     ReplySection.writeAll(out, sections);
-    return out.toBytes();
+    return out.u32((int) previous).toBytes();
   }
 }

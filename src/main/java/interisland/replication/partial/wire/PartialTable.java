@@ -75,7 +75,11 @@ public enum PartialTable {
   /** Asking: origin and apex, to nothing. Zones whose replies have yet to reach a feed's head. */
   OVERTAKEN(36),
   /** Origin: a queue, for each island, of requests that wait for a suffix to open. */
-  AWAITING_OPENING(37);
+  AWAITING_OPENING(37),
+  /** Asking: origin, to nothing. Our restore has yet to restart the streams with it. */
+  RESTORED(42),
+  /** Asking: a queue for each origin; see {@link ReplyTrail}. */
+  REPLY_TRAIL(43);
 
   private final int code;
 

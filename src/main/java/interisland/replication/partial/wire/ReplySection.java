@@ -39,6 +39,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   private static final int STAMPED = 64;
   private static final int WITH_ORIGIN = 128;
   private static final int ADDED = 256;
+  private static final int HAS_CONTENTS = 512;
   private static final int ASKED = 0x80;
   private static final int HASH_BYTES = 16;
 
@@ -62,6 +63,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
    * @param check the {@link #check} of this version
    * @param addedIn as in {@link Lineage}
    * @param changed likewise
+   * @param contents the start of the whole zone's {@link Head#digest}, or 0 if that is not stated
    */
   public record Seal(
       Rr soa,
@@ -73,7 +75,8 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
       @Nullable Long digest,
       long check,
       int addedIn,
-      Stamp changed)
+      Stamp changed,
+      long contents)
       implements End {
     /** The seal of an own zone as it is. */
     public static Seal of(Zone zone, Lineage lineage, long confirmedAt, boolean last) {
@@ -88,12 +91,16 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
           null,
           ReplySection.check(head),
           lineage.addedIn(),
-          lineage.changed());
+          lineage.changed(),
+          ReplySection.digest(head.digest()));
     }
 
     public Head head() {
-      byte[] chain = check == 0 ? new byte[0] : new ByteWriter().u64(check).toBytes();
-      return new Head(epoch, sequence, chain, new byte[0]);
+      return new Head(epoch, sequence, start(check), start(contents));
+    }
+
+    private static byte[] start(long ofHash) {
+      return ofHash == 0 ? new byte[0] : new ByteWriter().u64(ofHash).toBytes();
     }
 
     public Lineage lineage() {
@@ -102,12 +109,27 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
 
     public Seal withDigest(@Nullable Long sum) {
       return new Seal(
-          soa, epoch, sequence, staleAfterMs, confirmedAt, last, sum, check, addedIn, changed);
+          soa,
+          epoch,
+          sequence,
+          staleAfterMs,
+          confirmedAt,
+          last,
+          sum,
+          check,
+          addedIn,
+          changed,
+          contents);
     }
 
     public boolean isBehind(Head head) {
       return epoch == head.epoch() ? sequence < head.sequence() : epoch < head.epoch();
     }
+  }
+
+  /** Whether a replica with this head has yet to reach that version. */
+  public static boolean isLater(long epoch, long sequence, Head head) {
+    return epoch == head.epoch() ? sequence > head.sequence() : epoch > head.epoch();
   }
 
   /** The origin no longer has the zone. */
@@ -158,7 +180,8 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
               (flags & CHECKED) != 0 ? in.u64() : null,
               (flags & CHAINED) != 0 ? in.u64() : 0,
               (flags & ADDED) != 0 ? in.u32() : 0,
-              (flags & STAMPED) != 0 ? Stamp.read(in) : Stamp.START);
+              (flags & STAMPED) != 0 ? Stamp.read(in) : Stamp.START,
+              (flags & HAS_CONTENTS) != 0 ? in.u64() : 0);
     }
     return new ReplySection(apex, (flags & FRESH) != 0, items, end);
   }
@@ -175,7 +198,8 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
                   | (seal.check != 0 ? CHAINED : 0)
                   | (seal.confirmedAt == ZoneInfo.WITH_ORIGIN ? WITH_ORIGIN : 0)
                   | (seal.addedIn != 0 ? ADDED : 0)
-                  | (seal.changed.isStart() ? 0 : STAMPED);
+                  | (seal.changed.isStart() ? 0 : STAMPED)
+                  | (seal.contents != 0 ? HAS_CONTENTS : 0);
         };
     out.sized(apex.wire()).varint(ending | (fresh ? FRESH : 0)).varint(items.size());
     items.forEach(item -> writeItem(out, apex, item));
@@ -196,6 +220,9 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
       }
       if (!seal.changed.isStart()) {
         seal.changed.write(out);
+      }
+      if (seal.contents != 0) {
+        out.u64(seal.contents);
       }
     }
   }

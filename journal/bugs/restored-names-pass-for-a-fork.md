@@ -1,0 +1,15 @@
+# An island's own restore passes for a fork of its origin
+
+**Fixed.** KC2. Found by the simulation, seed 5105346 of 0.5.0.
+
+**How it showed.** After a restore, fetched names aged and new misses waited under a false `forked-history`, if the origin no longer kept the backup's version in its history.
+
+**Cause.** A restore restarts the streams, and `Recovery.restarted` took every restart for a sign that the origin had gone back. An origin under suspicion that cannot tell counts as forked.
+
+**Fix.** `Recovery.restored` stores a mark for each origin. The next restart uses it up and raises no suspicion, and so does the next reply. The hash chain and the timeline still show a real fork.
+
+**Test.** `RecoveryTest.ourOwnRestoreDoesNotPutTheOriginUnderSuspicion`. `anOriginThatGoesBackAfterOurRestoreAndCannotTellIsForked` guards the other side.
+
+**Cost.** One row for each origin, until it is heard.
+
+**Not done.** Reading every unknown finding as a match would miss an origin that resumed from a snapshot of its memory. So an island whose own disks go back with no restore still suspects its origins.

@@ -1,0 +1,58 @@
+package interisland.ticket;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Store;
+import interisland.dns.Name;
+import interisland.replication.partial.Partials;
+import interisland.replication.partial.ask.Arrival;
+import org.xbill.DNS.Type;
+
+/**
+ * For each requested name, the first ticket with {@code confirm} that began to wait after the
+ * request had left. The reply may be older than that ticket, so it confirms a denial only for those
+ * before it. The state loop owns it.
+ */
+record LateTickets(Store store, Partials partials) {
+  /** Call it as a ticket begins to wait for a name. */
+  void waits(Ticket ticket, Name name) {
+    Question question = ticket.question();
+    if (question.confirm()
+        && partials.isRequested(name, question.type())
+        && ticket.number() < first(name)) {
+      store.put(key(name), new ByteWriter().varint(ticket.number()).toBytes());
+    }
+  }
+
+  /**
+   * The last of so many tickets that this arrival speaks for. The next request will be in time for
+   * all.
+   */
+  long arrived(Name name, Arrival arrival, long issued) {
+    long first = first(name);
+    if (first > issued) {
+      return issued;
+    }
+    if (endsRequest(name, arrival)) {
+      store.delete(key(name));
+    }
+    return first - 1;
+  }
+
+  private boolean endsRequest(Name name, Arrival arrival) {
+    return switch (arrival) {
+      case REPLY, NO_ZONE -> true;
+      case HALF -> false;
+      case OTHER -> !partials.isRequested(name, Type.A) && !partials.isRequested(name, Type.DS);
+    };
+  }
+
+  private long first(Name name) {
+    byte[] row = store.probe(key(name));
+    return row == null ? Long.MAX_VALUE : new ByteReader(row).varint();
+  }
+
+  private static byte[] key(Name name) {
+    return TicketTable.LATE_TICKETS.key().raw(name.wire()).toBytes();
+  }
+}
