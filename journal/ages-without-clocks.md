@@ -99,4 +99,4 @@ Ages read too high by the shortest wait at relays, and by the light time for a r
 ## What is left
 
 An island still trusts its own clocks while they are wrong. When they are set back, it sets back its confirmations from primaries and resolvers too (`SetBack`).
-A time inside the records of a resolver's name is not corrected. If it was written while the clocks were fast, it is too late by their error until the name is next confirmed.
+So it does [with a time inside the records of a resolver's name](bugs/clock_set_back_freshens_failing_outside_name.md).

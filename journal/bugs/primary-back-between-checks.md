@@ -20,3 +20,10 @@ A difference at the same serial raises `primary-behind`: the zone ages, and the 
 ## What the independent checks tried
 
 The independent check followed six zones of BIND, Knot and NSD, three of them signed, through 16 rounds of edits and about a day of hourly comparisons, and then tried eleven kinds of edit one by one. Two raised a false `primary-behind` and let the zone go stale: a change of case in a PTR at BIND, and the deletion of the lower of an RRset's two TTLs at NSD (`sound_primary_is_called_behind`). Knot and the signed zones raised none; whether a comparison merges serials was only read.
+
+## Comparing after a gap (KW6)
+
+A primary that goes back is most easily missed while it is out of reach, or the island is down. So a zone is now also compared whole at the first check after its primary was unreachable, or after two checks were missed, but at most hourly under one leader.
+That costs an AXFR of each zone after such an outage. `ChangedSourceTest.aPrimaryThatWentBackWhileItWasOutOfReachIsFoundOutAtOnce` failed without it.
+
+A primary that misses no check is still found late, and `soIsOneThatMissedNoCheck` is expected to fail. Asking each IXFR from the serial before ours, and comparing that step, was weighed and not built: it needs a transfer at every check, a primary without that step sends the whole zone, and an equal last step proves nothing of the earlier ones.

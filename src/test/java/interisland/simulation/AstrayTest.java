@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
@@ -529,6 +530,22 @@ class AstrayTest {
     state(node).zones().put(EARTH, WRONG.owner(), List.of(WRONG));
     update(node);
     assertThat(world.runUntil(() -> shown(node).equals(List.of(WRONG)), 1000)).isTrue();
+  }
+
+  @Test
+  @KnownBug("right-member-removed")
+  void removingTheRightOneOfTwoShowsNoWrongRecord() {
+    start(2);
+    Machine odd = follower();
+    Machine right = third(odd, odd);
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    world.run(2 * PATIENCE_MS);
+
+    world.await(odd.gateway().cluster().remove(right.member.name()));
+    right.kill();
+    world.run(PATIENCE_MS);
+    assertThat(shown(odd)).as("right-member-removed").doesNotContain(WRONG);
   }
 
   private static void fitHeadToRecords(Machine node) {

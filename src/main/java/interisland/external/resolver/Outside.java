@@ -457,7 +457,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   /** The outside names that a lookup of this one reads. */
   List<Name> heldFrom(Name start) {
     return partials.lookUp(start, Type.A).chain().stream()
-        .filter(name -> home(name) instanceof OutsideZone zone && zone.zone().verdict(name) != null)
+        .filter(
+            name -> {
+              OutsideZone zone = home(name);
+              return zone != null && zone.zone().verdict(name) != null;
+            })
         .toList();
   }
 

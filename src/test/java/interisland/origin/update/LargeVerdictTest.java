@@ -2,6 +2,7 @@ package interisland.origin.update;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -216,6 +217,22 @@ class LargeVerdictTest {
     assertThat(origin.applyInParts(edit(next, old), owners, () -> {}).refusal()).isNull();
     assertThat(origin.apply(edit(List.of(), List.of("a.earth. 1 TXT x"))).refusal())
         .hasMessageContaining("names below");
+  }
+
+  @Test
+  void anOrdinaryNameMayNotTakeThatNsec3sPlace() {
+    Origin origin = new Origin(List.of("earth. 60 DNAME a.", "earth. 0 NSEC3PARAM 1 0 0 -"));
+    assertThat(origin.apply(edit(List.of(), List.of("a.earth. 1 TXT x"))).refusal())
+        .hasMessageContaining("names below");
+  }
+
+  @Test
+  @KnownBug("apex-dname-over-one-name")
+  void norMayOneThatWasThereBeforeTheDname() {
+    Origin origin = new Origin(List.of("a.earth. 1 TXT x", "earth. 0 NSEC3PARAM 1 0 0 -"));
+    assertThat(origin.apply(edit(List.of(), List.of("earth. 60 DNAME a."))).refusal())
+        .as("apex-dname-over-one-name")
+        .isNotNull();
   }
 
   @Test
