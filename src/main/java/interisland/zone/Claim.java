@@ -25,7 +25,9 @@ public record Claim(Name suffix, String island, State state) {
     /** The name is in an area, but is known to be under no claim. */
     VACANT,
     /** As {@link #LISTED}, but there may be zones below the suffix that are not known here. */
-    UNCHARTED
+    UNCHARTED,
+    /** As {@link #UNLISTED}, but the suffix has changed hands, and its cuts were known before. */
+    MOVED
   }
 
   public Claim(Name suffix, String island, boolean listed) {

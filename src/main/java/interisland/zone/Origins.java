@@ -20,7 +20,8 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
           Claim.State.MERGED,
           Claim.State.AREA,
           Claim.State.VACANT,
-          Claim.State.UNCHARTED);
+          Claim.State.UNCHARTED,
+          Claim.State.MOVED);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());

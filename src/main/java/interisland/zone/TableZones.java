@@ -12,8 +12,17 @@ final class TableZones implements Zones {
   private final NameTrie<TableZone> zones;
   private final NameTrie<Claim> claims;
   private final Map<String, Long> confirmations;
+  private final Ancestors aboveZones;
+  private final Ancestors aboveClaims;
 
-  TableZones(NameTrie<TableZone> zones, NameTrie<Claim> claims, Map<String, Long> confirmations) {
+  TableZones(
+      NameTrie<TableZone> zones,
+      NameTrie<Claim> claims,
+      Map<String, Long> confirmations,
+      Ancestors aboveZones,
+      Ancestors aboveClaims) {
+    this.aboveZones = aboveZones;
+    this.aboveClaims = aboveClaims;
 
     this.zones = zones;
     this.claims = claims;
@@ -34,6 +43,11 @@ final class TableZones implements Zones {
       }
     }
     return null;
+  }
+
+  @Override
+  public boolean hasCutBelow(byte[] name, int length) {
+    return aboveZones.has(name, length) || aboveClaims.has(name, length);
   }
 
   private static boolean cuts(@Nullable Claim claim) {

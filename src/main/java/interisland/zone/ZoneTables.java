@@ -63,6 +63,8 @@ public final class ZoneTables implements ZoneEditor {
   private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
+  private Ancestors aboveZones = Ancestors.NONE;
+  private Ancestors aboveClaims = Ancestors.NONE;
   private Map<String, Long> confirmations = new HashMap<>();
   private ZoneChanges changes = new ZoneChanges();
   private boolean confirmationsShared;
@@ -201,7 +203,11 @@ public final class ZoneTables implements ZoneEditor {
   public void setClaims(List<Claim> list) {
     requireOwner.run();
     claims = new NameTrie<>();
+    aboveClaims = Ancestors.NONE;
     for (Claim claim : list) {
+      if (claim.cuts()) {
+        aboveClaims = aboveClaims.with(claim.suffix());
+      }
       claims = claims.with(claim.suffix(), claim);
     }
     changes.originsChanged();
@@ -308,6 +314,7 @@ public final class ZoneTables implements ZoneEditor {
     List.copyOf(held.keySet()).forEach(this::remove);
     drafted.held.forEach(this::add);
     claims = drafted.claims;
+    aboveClaims = drafted.aboveClaims;
     confirmations = drafted.confirmations;
     changes = new ZoneChanges();
     snapshot = null;
@@ -353,10 +360,13 @@ public final class ZoneTables implements ZoneEditor {
         if (zone != null && Tidier.mayBeDue(zone.contents.writer())) {
           untidy.computeIfAbsent(apex, _ -> new Tidier(zone.contents.writer()));
         }
+        if ((zone == null) != (zones.get(apex.wire(), 0, apex.length()) == null)) {
+          aboveZones = zone == null ? aboveZones.without(apex) : aboveZones.with(apex);
+        }
         zones = zones.with(apex, zone == null ? null : zone.freeze());
       }
       confirmationsShared = true;
-      snapshot = new TableZones(zones, claims, confirmations);
+      snapshot = new TableZones(zones, claims, confirmations, aboveZones, aboveClaims);
     }
     return snapshot;
   }

@@ -34,6 +34,9 @@ public interface Zones {
   /** In an order that depends only on which claims there are. */
   List<Claim> claims();
 
+  /** Whether a zone or a suffix begins strictly below a lower-case wire name. */
+  boolean hasCutBelow(byte[] name, int length);
+
   /** Whether another island may have a zone for the name that we have not heard of. */
   default boolean isUnlisted(byte[] name, int from, int to) {
     Claim claim = claim(name, from, to);

@@ -136,6 +136,21 @@ class UnknownSitesTest {
     resolves("www.owner." + apex);
   }
 
+  /** A local zone at 0.5.0 watched its sites by this pattern, and never asked for them by name. */
+  @Test
+  void aLocalZoneOverSitesThatAreWatchedAlreadyNeedsNoLink() {
+    start("hq.", "owner.fleet.");
+    order("asker", new FeedCommand.Subscribe(List.of(ZonePattern.of("*.fleet."))));
+    world.run(MINUTE);
+    machine("hq").kill();
+
+    add("asker", "fleet.", true);
+    world.run(SECOND);
+
+    assertThat(status("typo.fleet.")).isEqualTo(Status.NXDOMAIN);
+    assertThat(status("www.owner.fleet.")).isEqualTo(Status.OK);
+  }
+
   @Test
   void aLocalZoneCoversNoMoreWhileItsNameMoves() {
     start("hq.", "owner.hq.");

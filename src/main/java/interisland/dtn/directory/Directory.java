@@ -129,7 +129,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
    * answer is still to come. Only in a command.
    */
   public boolean inquire(Name name) {
-    return gossip().wishes.ask(name);
+    return gossip().ask(name);
   }
 
   /** The names that headquarters has answered for. It keeps this island told of their holders. */

@@ -7,6 +7,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.MissionClock;
+import interisland.dns.Name;
 import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.Notices;
 import interisland.dtn.link.Packet;
@@ -194,6 +195,16 @@ final class Gossip {
   boolean isWishDue() {
     String authority = wishes.authority();
     return wishes.isDue(authority == null ? GossipState.NOTHING : peer(authority).has());
+  }
+
+  /** See {@link Wishes#ask}. */
+  boolean ask(Name name) {
+    String authority = wishes.authority();
+    return wishes.ask(
+        name,
+        authority != null && peer(authority).hasReturnedAll()
+            ? peer(authority).confirmed
+            : GossipState.NOTHING);
   }
 
   void wish() {

@@ -62,12 +62,27 @@ final class Wishes {
     return Collections.unmodifiableNavigableSet(state.answered);
   }
 
-  /** Says whether the answer is still to come. One name more than the limit stands for the rest. */
-  boolean ask(Name name) {
+  /**
+   * Says whether the answer is still to come. One name more than the limit stands for the rest.
+   *
+   * @param confirmed how far the authority has read our log
+   */
+  boolean ask(Name name, long confirmed) {
     if (hasExcerpt() && state.asked.size() <= FleetIndex.MAX_TOPICS && state.asked.add(name)) {
+      if (confirmed >= state.lastAt && wasWatched(name)) {
+        state.answered.add(name);
+      }
       save();
     }
     return hasExcerpt() && !state.answered.contains(name);
+  }
+
+  /** Whether the last wish had the name as a pattern, which brings all that the name would. */
+  private boolean wasWatched(Name name) {
+    return name.isWildcard()
+        && state.last != null
+        && state.last.wish.patterns().contains(new ZonePattern(name))
+        && state.answered.containsAll(state.last.wish.names());
   }
 
   void watch(List<ZonePattern> patterns) {

@@ -60,7 +60,7 @@ public final class OutsideRoutes implements RouteGroup {
         new WayOut(
             Orders.zone(call),
             Server.of(Addresses.parseServers(call.required("address")), null),
-            ZoneRoutes.boundOrUsual(call),
+            ZoneRoutes.boundOrUsual(call, orders, island),
             number(call, "min_ttl_s", WayOut.DEFAULT_MIN_TTL_S),
             number(call, "max_names", WayOut.DEFAULT_MAX_NAMES),
             call.parameter("types")

@@ -77,7 +77,7 @@ public final class UpstreamRoutes implements RouteGroup {
         new Source(
             Orders.zone(call),
             server(call),
-            ZoneRoutes.boundOrUsual(call),
+            ZoneRoutes.boundOrUsual(call, orders, island),
             call.flag("catalog"),
             null);
     OwnZones.checkBound(source.staleAfterMs());

@@ -13,7 +13,6 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.external.xfr.UpstreamCommand;
-import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.Headroom;
 import interisland.origin.serial.Hold;
@@ -111,7 +110,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   private void add(Call call) throws IOException {
     Name apex = Orders.zone(call);
-    long bound = boundOrUsual(call);
+    long bound = boundOrUsual(call, orders, island);
     boolean hide = call.flag("hide");
     requireRoom();
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
@@ -471,10 +470,11 @@ public final class ZoneRoutes implements RouteGroup {
     }
   }
 
-  static long boundOrUsual(Call call) {
+  static long boundOrUsual(Call call, Orders orders, Island island) {
+    Name apex = Orders.zone(call);
     return call.parameter("stale_after_s").isPresent()
         ? bound(call)
-        : ZoneSource.DEFAULT_STALE_AFTER_MS;
+        : orders.read(() -> island.feeds().usualBound(apex));
   }
 
   private static long bound(Call call) {

@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import interisland.origin.zones.OwnZones;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -10,7 +11,7 @@ import java.util.List;
  * @param staleAfterMs the staleness bound of those zones
  */
 public record ZoneSource(Path path, long staleAfterMs) {
-  public static final long DEFAULT_STALE_AFTER_MS = 172_800_000;
+  public static final long DEFAULT_STALE_AFTER_MS = OwnZones.USUAL_STALE_AFTER_MS;
 
   /** What its {@link Setting} is called. */
   public String subject() {

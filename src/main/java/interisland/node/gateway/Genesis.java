@@ -133,6 +133,7 @@ public record Genesis(
           if (leap != 0) {
             made.transport().restored();
             made.feeds().restored();
+            made.feeds().rebuilt(leap);
             made.tickets().restored();
             new Leaps(made.state(), made.ledger()).rebuilt(leap);
           } else {

@@ -377,15 +377,45 @@ public final class OwnSerials {
    * the life that was lost, so the zone is to begin above the ceiling as it stood at that restore.
    */
   public void takeOver(Name apex, Ceiling ceiling) {
-    IslandSerials island = IslandSerials.read(state);
-    Line line = Line.through(ceiling.serial(), ceiling.room(), ceiling.at() + island.lead);
-    Long restoredAt = island.restoredAt;
     change(
         apex,
         record -> {
-          record.line = restoredAt == null ? line : line.withFloor(line.ceiling(restoredAt) + 1);
+          record.line = inheritedLine(ceiling);
           record.inherited = ceiling.serial();
         });
+  }
+
+  /**
+   * As {@link #takeOver}, for a zone that this island already numbers. If its serial is too low it
+   * moves on, or is withheld until its signer has moved it.
+   */
+  public void takeOverLate(Zone zone, Ceiling ceiling) {
+    Line line = inheritedLine(ceiling);
+    long height = line.height(serialOf(zone));
+    long target = Math.max(1, line.floor());
+    if (height >= target || hold(zone.apex()) == Hold.FORMED_AGAIN) {
+      return;
+    }
+    boolean signed = Admission.isSigned(zone);
+    change(
+        zone.apex(),
+        record -> {
+          record.line =
+              signed ? line.withFloor(target) : line.withFloor(Line.NO_FLOOR).countedFrom(target);
+          record.hold = signed ? Hold.AWAITS_SIGNER : null;
+        });
+    state.zones().setInfo(zone.apex(), zone.info().withWithheld(signed));
+    while (!signed && height < target) {
+      height = Math.min(target, height + Integer.MAX_VALUE);
+      moveOn(zone.apex(), line.serial(height));
+    }
+  }
+
+  private Line inheritedLine(Ceiling ceiling) {
+    IslandSerials island = IslandSerials.read(state);
+    Line line = Line.through(ceiling.serial(), ceiling.room(), ceiling.at() + island.lead);
+    Long restoredAt = island.restoredAt;
+    return restoredAt == null ? line : line.withFloor(line.ceiling(restoredAt) + 1);
   }
 
   /**

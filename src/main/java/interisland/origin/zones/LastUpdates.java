@@ -43,7 +43,7 @@ public final class LastUpdates {
     if (loaded != null && loaded.version().equals(present)) {
       return loaded;
     }
-    return Arrays.equals(store.get(key(OwnZones.NO_UPDATES, soa.owner())), FILES_HAVE_ALL)
+    return filesHaveAll(soa.owner())
         ? new Provenance(present, null, loaded == null ? null : loaded.lastFile(), null)
         : Provenance.ofUpdate(present);
   }
@@ -63,7 +63,20 @@ public final class LastUpdates {
   /** A zone has begun from a file. One with a base is an export, and may have updates in it. */
   public void added(Zone zone, @Nullable Base base) {
     Base version = Base.of(zone);
-    note(zone.apex(), new Provenance(version, base, null, version.serial()));
+    Base update = filesHaveAll(zone.apex()) ? null : base;
+    note(zone.apex(), new Provenance(version, update, null, version.serial()));
+  }
+
+  /** A zone that has moved here refuses updates, as it did at its last island. */
+  public void inheritRefusal(Zone zone, boolean filesHaveAll) {
+    if (filesHaveAll) {
+      added(zone, null);
+    }
+    refuseUpdates(zone.apex(), of(zone));
+  }
+
+  private boolean filesHaveAll(Name apex) {
+    return Arrays.equals(store.get(key(OwnZones.NO_UPDATES, apex)), FILES_HAVE_ALL);
   }
 
   private void note(Name apex, Provenance loaded) {

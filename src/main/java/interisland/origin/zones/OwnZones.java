@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds and removes the zones that an island is the origin of. The state loop owns it. */
 public final class OwnZones implements StateModule<OwnZoneCommand> {
   public static final long MIN_STALE_AFTER_MS = 1000;
+  public static final long USUAL_STALE_AFTER_MS = Duration.ofDays(2).toMillis();
   public static final long MAX_STALE_AFTER_MS = Duration.ofDays(36_500).toMillis();
 
   private static final int UPLOADS = 0;
@@ -257,11 +258,11 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
         new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
         () -> {
           hide.run();
+          lastUpdates.forget(apex);
           if (install.local()) {
             requireNonNull(localPlaces).take(apex);
           }
         });
-    lastUpdates.forget(apex);
     // A zone that comes from another origin may have its updates in it, whatever its file says.
     if (install.base() != null || !moved) {
       lastUpdates.added(own(apex), install.base());

@@ -15,6 +15,7 @@ import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.zones.LocalPlaces;
+import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.Feed;
@@ -36,6 +37,7 @@ import interisland.replication.feed.registry.Remnants;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
@@ -315,6 +317,15 @@ public final class Feeds implements StateModule<FeedCommand> {
     return registry().tenures.awaited().containsKey(apex);
   }
 
+  /** The bound of a new zone whose order names none. A zone that has moved here keeps its own. */
+  public long usualBound(Name apex) {
+    return registry()
+        .tenures
+        .settings(apex)
+        .map(ZoneSettings::staleAfterMs)
+        .orElse(OwnZones.USUAL_STALE_AFTER_MS);
+  }
+
   /** See {@link Tenures#isUnpromised}. */
   public boolean isUnpromised(Name apex) {
     return registry().tenures.isUnpromised(apex);
@@ -499,6 +510,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     finishEntry();
   }
 
+  /** After {@link #found}, at an island that has run before. See {@link Tenures#rebuilt}. */
+  public void rebuilt(int leap) {
+    registry().tenures.rebuilt(leap);
+  }
+
   /**
    * At a restore: the zones whose serials the operator chose, which no other island's word moves.
    */
@@ -662,8 +678,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     followDeeds();
     publisher.finishEntry(registry().own());
     hiding.followSuffixes();
-    registry().reconcile(replicas);
     registry().watchSites();
+    registry().reconcile(replicas);
     hiding.followSuffixes();
     // The steps above may replace zones too. No checkpoint records that the list is behind, so it
     // must catch up now.

@@ -11,6 +11,7 @@ import interisland.replication.feed.publish.CopyMaker;
 import interisland.replication.feed.publish.Crowding;
 import interisland.replication.feed.publish.FeedAgenda;
 import interisland.replication.feed.publish.FeedSender;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.Reporter;
@@ -130,7 +131,7 @@ final class Leader {
   private void sendTails(String island) {
     Feed own = registry.get().feeds.get(context.island());
     if (own != null
-        && own.tails.due().containsKey(island)
+        && new Partings(context, registry.get()).dueTail(own, island) != null
         && registry.get().topology().isIsland(island)
         && context.transport().room(island, SessionStream.BULK.channel) > 0) {
       propose(new FeedCommand.SendTails(island), () -> sendTails(island));
@@ -161,7 +162,10 @@ final class Leader {
             Math.min(
                 Crowding.usualBeatPause(context), own.catalog.shortestBoundMs() / BEATS_A_BOUND),
             SHORTEST_BEAT_PAUSE_REAL_MS);
-    return (context.since(own.heartbeat.time()) >= pause || hasSlotCome(own, pause))
+    // A list that was converted from 0.4 has no deeds, so it does not show where its zones end.
+    return (own.deeds.get() == null
+            || context.since(own.heartbeat.time()) >= pause
+            || hasSlotCome(own, pause))
         && own.subscribers.keySet().stream()
             .anyMatch(island -> context.transport().room(island, Transport.Channel.DELTA) > 0);
   }

@@ -1,5 +1,7 @@
 package interisland.zone.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.zone.Claim;
@@ -33,11 +35,33 @@ public final class UnknownCuts {
         zone != null && mayHide(zones, zone, name.wire(), name.length())
             ? zone.verdict(name)
             : null;
-    return verdict != null && verdict.kind() == Verdict.Kind.ABSENT ? zone : null;
+    return zone != null
+            && verdict != null
+            && doubts(zones, zone, verdict.kind(), name.wire(), name.length())
+        ? zone
+        : null;
+  }
+
+  /** Whether the zone's verdict on a name may not be given. */
+  static boolean doubts(Zones zones, Zone zone, Verdict.Kind kind, byte[] name, int length) {
+    return mayHide(zones, zone, name, length)
+        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, Name.fromWire(name, 0)));
+  }
+
+  /**
+   * Whether a local zone would answer by a wildcard, a DNAME or a delegation, though the cuts below
+   * it have never been heard. Once they have, each stays known through a move or a closure.
+   */
+  private static boolean isGuess(Zones zones, Zone zone, Name name) {
+    Claim.State state = requireNonNull(zones.claim(name)).state();
+    return (state == Claim.State.UNLISTED || state == Claim.State.AREA)
+        && zone.whole()
+        && zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS
+        && !zone.exists(name);
   }
 
   /** Whether a zone that is not known here may lie between this one and the name. */
-  static boolean mayHide(Zones zones, Zone zone, byte[] name, int length) {
+  private static boolean mayHide(Zones zones, Zone zone, byte[] name, int length) {
     Claim claim = zones.claim(name, 0, length);
     if (claim == null) {
       return false;
@@ -47,7 +71,7 @@ public final class UnknownCuts {
     boolean standsIn = !origin.equals(claim.island());
     return switch (claim.state()) {
       case LISTED, MERGED, VACANT -> false;
-      case UNLISTED, AWAITED -> standsIn && !claim.island().equals(Claim.NOBODY);
+      case UNLISTED, MOVED, AWAITED -> standsIn && !claim.island().equals(Claim.NOBODY);
       case UNCHARTED ->
           standsIn
               || claim.suffix().equals(zone.apex())

@@ -137,6 +137,10 @@ final class Walk {
             && overrideParents.include(overrides, link)) {
           noteRead(overrides);
           ended = overrides.info().barred() ? Status.AWAITS_RESUME : Status.NODATA;
+        } else if (ended == Status.NXDOMAIN
+            && zones.hasCutBelow(link.name, link.length)
+            && !(proving && link.isSigned())) {
+          ended = Status.NODATA; // RFC 8020, unless the zone's own proof says otherwise
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
           || (type == Type.DS && Delegations.missesParent(zones, link.toName()))) {
@@ -482,7 +486,8 @@ final class Walk {
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
     if (kind == null
-        || (kind == Kind.ABSENT && UnknownCuts.mayHide(zones, zone, link.name, link.length))) {
+        || ((kind != Kind.EXISTS || link.node.isWildcard())
+            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))) {
       return Status.MISS;
     }
     note(zone, link);

@@ -44,6 +44,10 @@ public final class MemoryTransport implements Transport {
     public long notBeforeNanos;
 
     public BiPredicate<String, String> open = (from, to) -> true;
+
+    /** Whether a closed link seems to have room, and shows only in what goes unacknowledged. */
+    public boolean silenceUnnoticed;
+
     private final Map<String, MemoryTransport> posts = new HashMap<>();
 
     /** Adds an island. One that was there before starts afresh, and the others hear of it. */
@@ -143,7 +147,7 @@ public final class MemoryTransport implements Transport {
 
   @Override
   public long room(String to, Channel channel) {
-    if (!network.open.test(replica.state.island(), to)
+    if (!(network.silenceUnnoticed || network.open.test(replica.state.island(), to))
         || busyUntilNanos > replica.state.loop().nanos() + 500_000_000) {
       return 0;
     }
@@ -169,5 +173,21 @@ public final class MemoryTransport implements Transport {
   @Override
   public OptionalLong unansweredSince(String island) {
     return OptionalLong.empty();
+  }
+
+  @Override
+  public OptionalLong unacknowledgedSince(String island, Channel channel) {
+    return queued.stream()
+        .filter(
+            each ->
+                network.silenceUnnoticed
+                    && each.message().to().equals(island)
+                    && each.message().channel() == channel)
+        .mapToLong(
+            each ->
+                replica.state.clock().now()
+                    + (each.dueNanos() - replica.state.loop().nanos()) / 1_000_000
+                    - network.delayMs)
+        .min();
   }
 }

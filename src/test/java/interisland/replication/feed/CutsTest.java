@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
@@ -224,7 +223,6 @@ class CutsTest {
   }
 
   @Test
-  @KnownBug("wildcard-answers-for-unknown-zone")
   void aLocalWildcardDoesNotAnswerForAnUnheardZoneBelow() {
     cutOff.add("mars");
     earth.add(FARM, NAMES);
@@ -232,6 +230,94 @@ class CutsTest {
     assertThat(mars.status(WWW))
         .as("wildcard-answers-for-unknown-zone")
         .isEqualTo(Answer.Status.MISS);
+  }
+
+  @Test
+  void itsTicketsAreAnsweredOnceTheListHasCome() {
+    cutOff.add("mars");
+    mars.addLocal(EARTH, List.of("*.earth.", "own.earth."));
+    assertThat(mars.status("own.earth.")).isEqualTo(Answer.Status.OK);
+    assertThat(mars.ask("any.earth.")).isEqualTo(Answer.Status.MISS);
+    sea.run(3000);
+
+    cutOff.clear();
+
+    expect(mars, "any.earth.", Answer.Status.OK);
+    assertThat(mars.partials.requestsSent()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLocalWildcardDoesNotAnswerForAZoneThatMovesOrIsClosed(boolean moves) {
+    String shop = "shop.office.corp.";
+    earth.add(shop, List.of(shop));
+    mars.addLocal("office.corp.", List.of("*.office.corp."));
+    sea.run(3000);
+
+    if (moves) {
+      cutOff.add("luna");
+      sea.offer(".", "luna");
+    } else {
+      earth.island.replica.entry(() -> earth.island.suffixes.close(Name.ROOT));
+    }
+    sea.run(5000);
+    mars.island.restart();
+
+    assertThat(mars.ask(shop)).isEqualTo(Answer.Status.MISS);
+    assertThat(mars.status("any.office.corp.")).isEqualTo(Answer.Status.OK);
+    cutOff.clear();
+    if (moves) {
+      luna.add(shop, List.of(shop));
+    } else {
+      earth.island.order(new FeedCommand.Open(List.of(Name.ROOT)));
+    }
+    expect(mars, shop, Answer.Status.OK);
+    expect(mars, "absent." + shop, Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void aNameThatIsMergedByHidingIsNotDeniedAndItsZoneIsNotNamed() {
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.add(FARM, NAMES);
+    earth.update(EARTH, List.of(), NAMES);
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+    sea.run(3000);
+
+    assertThat(hub.island.zone(FARM)).isNull();
+    expect(hub, WWW, Answer.Status.OK);
+  }
+
+  @Test
+  void aHeldDenialComesBackUnaskedAfterAHide() {
+    earth.add(FARM, NAMES);
+    expect(mars, "absent.earth.", Answer.Status.NXDOMAIN);
+    earth.island.edit(EARTH);
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.run(130_000);
+
+    assertThat(mars.status("absent.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void aNameAboveAZoneOrASuffixExistsWhereThatIsKnown() {
+    holdEarthWhole(hub);
+    earth.add("lab.north.earth.", List.of());
+    sea.offer("lab.south.earth.", "luna");
+    sea.run(5000);
+    hub.island.restart();
+    for (Asker asker : List.of(earth, hub, mars)) {
+      expect(asker, "north.earth.", Answer.Status.NODATA);
+      expect(asker, "south.earth.", Answer.Status.NODATA);
+      expect(asker, "x.north.earth.", Answer.Status.NXDOMAIN);
+    }
+
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns("lab.north.earth.")));
+    sea.run(5000);
+    expect(hub, "north.earth.", Answer.Status.NXDOMAIN);
+    expect(mars, "north.earth.", Answer.Status.NXDOMAIN);
+    expect(earth, "north.earth.", Answer.Status.NODATA);
   }
 
   @Test

@@ -3,9 +3,10 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.serial.Leaps;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
@@ -19,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -142,7 +144,6 @@ class LatePapersTest {
   }
 
   @Test
-  @KnownBug("rebuilt-island-compares-no-papers")
   void anEarlyExportIsWithheldThoughTheIslandWasRebuiltFromIt() {
     signWhileLunaIsCutOff();
     sea.federation = earth.directory.federation();
@@ -153,6 +154,7 @@ class LatePapersTest {
           luna.suffixes.pause();
           luna.feeds.found(List.of());
           luna.feeds.restored();
+          luna.feeds.rebuilt(0);
         });
     luna.order(Resume.ALL);
 
@@ -162,6 +164,36 @@ class LatePapersTest {
     assertThat(luna.suffixes.outdatedZones())
         .as("rebuilt-island-compares-no-papers")
         .containsExactly(APEX);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"early, true, true", "promised, false, false", "later, false, true"})
+  void aRebuiltIslandComparesItsFileAsItWasBeforeTheLeap(
+      String export, boolean withheld, boolean keptByGiver) {
+    Zone file =
+        switch (export) {
+          case "early" -> early;
+          case "promised" -> earth.zone(FARM);
+          default -> Archipelago.zone(FARM, 4, 3);
+        };
+    signWhileLunaIsCutOff();
+    sea.federation = earth.directory.federation();
+    Island luna = sea.new Island("luna");
+    luna.replica.entry(
+        () -> {
+          luna.install(
+              Ledger.Copy.of(file).withSerial(Serials.of(file.soa()) + Leaps.REBUILT).built());
+          luna.suffixes.pause();
+          luna.feeds.found(List.of());
+          luna.feeds.restored();
+          luna.feeds.rebuilt(Leaps.REBUILT);
+        });
+    luna.order(Resume.ALL);
+    luna.restart();
+    deliverThePapers();
+
+    assertThat(luna.suffixes.isOutdated(APEX)).isEqualTo(withheld);
+    assertThat(earth.suffixes.isOutdated(APEX)).isEqualTo(keptByGiver);
   }
 
   enum Restore {

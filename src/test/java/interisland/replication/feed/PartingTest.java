@@ -14,6 +14,7 @@ import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.registry.Papers;
+import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedTable;
@@ -135,6 +136,20 @@ class PartingTest {
   }
 
   @Test
+  void norDoesARestartThatForgetsTheLinksSilenceInBetween() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.run(10_000);
+    earth.restart();
+    sea.network.silenceUnnoticed = true;
+    sea.run(10_000);
+    earth.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
   @KnownBug("some-moves-skip-serials")
   void norDoTwoMovesInOneBlackout() {
     startAndCutMarsOff();
@@ -146,7 +161,6 @@ class PartingTest {
   }
 
   @Test
-  @KnownBug("some-moves-skip-serials")
   void norDoesAZoneThatIsAddedBeforeItsPapers() {
     startAndCutMarsOff();
     sea.couriers.holdUp("luna");
@@ -202,7 +216,6 @@ class PartingTest {
   }
 
   @Test
-  @KnownBug("tail-outlives-hide")
   void norDoesOneThatItsNewIslandHides() {
     startAndCutMarsOff();
     edit(earth, 5);
@@ -210,6 +223,22 @@ class PartingTest {
     luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
 
     assertMarsIsSentNoTail();
+  }
+
+  @Test
+  void aTailWaitsWhileItsNewIslandsSuffixIsClosed() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    sea.offer("earth.", "luna");
+    sea.run(70_000);
+    Zone export = earth.zone(FARM);
+    luna.replica.entry(() -> luna.suffixes.close(Name.of("earth.")));
+    luna.replica.entry(() -> luna.install(export));
+    sea.run(70_000);
+
+    assertMarsIsSentNoTail();
+    luna.order(new FeedCommand.Open(List.of(Name.of("earth."))));
+    assertMarsGetsEverySerial(luna);
   }
 
   private void assertMarsIsSentNoTail() {
@@ -303,7 +332,8 @@ class PartingTest {
             true,
             earlier.hidden(),
             earlier.apexes(),
-            List.of(new Papers.Followed(APEX, 7, List.of("mars"))));
+            List.of(new Papers.Followed(APEX, 7, List.of("mars"))),
+            List.of(new ZoneSettings(APEX, 8000, true, true)));
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

@@ -66,4 +66,13 @@ class LocalZonesTest {
                 "1.2.32.172.in-addr.arpa.", "local.org.", "3.2.1.10.in-addr.arpa.", "x.home.arpa."))
         .allMatch(name -> rig.ask(name, "PTR") == null);
   }
+
+  @Test
+  void underARootWhoseListHasNotComeAPrivateNameMissesAndLoopbackAnswers() {
+    rig.tables.setClaims(List.of(new Claim(Name.ROOT, "earth", false)));
+
+    assertThat(rig.ask("printer.local.", "A")).isNull();
+    assertThat(List.of("localhost.", "app.localhost."))
+        .allMatch(name -> rig.ask(name, "A").getSection(Section.ANSWER).size() == 1);
+  }
 }

@@ -12,6 +12,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -76,7 +77,7 @@ public record Giving(Context context, Registry registry) {
     } else if (deed != null) {
       List<Zone> leaving = currentZones(goesWith(deed.suffix()));
       context.directory().convey(deed, papers(deed.suffix(), hiding));
-      leaving.forEach(zone -> registry.tenures.state.handedOver.add(zone.apex()));
+      leaving.forEach(zone -> registry.tenures.handOver(zone.apex(), deed));
     }
     return deed != null;
   }
@@ -119,9 +120,20 @@ public record Giving(Context context, Registry registry) {
                     .filter(each -> goes.test(each.base()))
                     .toList(),
                 apexes,
-                followed(serials, apexes))
+                followed(serials, apexes),
+                settings(goes))
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  private List<ZoneSettings> settings(Predicate<Name> goes) {
+    return Stream.concat(
+            currentZones(goes).stream().map(zone -> ZoneSettings.of(context, zone)),
+            registry.tenures.awaited().keySet().stream()
+                .filter(goes)
+                .flatMap(apex -> registry.tenures.settings(apex).stream()))
+        .filter(ZoneSettings::differFromUsual)
+        .toList();
   }
 
   private List<Papers.Followed> followed(OwnSerials serials, List<Papers.Apex> apexes) {

@@ -12,13 +12,17 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.registry.ZoneSettings;
+import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.zone.Zone;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,9 +66,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         tenures.endWaitForPapers(suffix);
       }
     }
-    if (founding && context.suffixes().wasRestored()) {
-      tenures.endAllWaitsForPapers();
-    }
+
     return true;
   }
 
@@ -107,10 +109,16 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       if (gained || (unchecked && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix))) {
         suffixes.arrived(suffix, !open);
       }
+      Map<Name, ZoneSettings> settings = new HashMap<>();
+      Objects.requireNonNullElse(papers.settings(), List.<ZoneSettings>of()).stream()
+          .filter(ZoneSettings::hasValidBound)
+          .forEach(each -> settings.put(each.apex(), each));
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
-          .forEach(apex -> await(apex, unchecked));
-      Objects.requireNonNullElse(papers.followed(), List.<Papers.Followed>of()).stream()
+          .forEach(apex -> await(apex, settings.get(apex.name()), unchecked));
+      List<Papers.Followed> followed = Objects.requireNonNullElse(papers.followed(), List.of());
+      dropUnnamedFollowers(deed, followed);
+      followed.stream()
           .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
           .forEach(this::expectFollowers);
       tenures.endWaitForPapers(suffix);
@@ -120,7 +128,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         tenures.awaitPapers(suffix);
       }
       if (old != null && (!deed.giver().equals(Deed.NOBODY) || isFromLivingIsland(old))) {
-        await(Papers.unknown(suffix).apexes().getFirst(), false);
+        await(Papers.unknown(suffix).apexes().getFirst(), null, false);
       }
     }
   }
@@ -128,6 +136,21 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   /** Whether the last holder may still have zones under the suffix, though it signed no deed. */
   private boolean isFromLivingIsland(Deed old) {
     return !old.holder().equals(context.island()) && registry.topology().isIsland(old.holder());
+  }
+
+  /** A zone that was listed ahead of its papers took every island for a follower. */
+  private void dropUnnamedFollowers(Deed deed, List<Papers.Followed> followed) {
+    Map<Name, List<String>> named = new HashMap<>();
+    followed.forEach(each -> named.put(each.apex(), each.islands()));
+    Followers followers = registry.own().followers;
+    for (Name apex : followers.zones()) {
+      if (registry.tenures.isAheadOfPapers(apex)
+          && deed.equals(registry.tenures.deeds().of(apex))) {
+        followers.of(apex).stream()
+            .filter(island -> !named.getOrDefault(apex, List.of()).contains(island))
+            .forEach(island -> new Partings(context, registry).dropFollower(apex, island));
+      }
+    }
   }
 
   /** Has an awaited zone go on from the giver's sequence, for the islands that held it whole. */
@@ -174,15 +197,30 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
    * Awaits a zone that the papers name, unless it is current here. With {@code unchecked}, a zone
    * that is here already stays current only if it began as the promised version.
    */
-  private void await(Papers.Apex apex, boolean unchecked) {
+  private void await(Papers.Apex apex, @Nullable ZoneSettings settings, boolean unchecked) {
     Name name = apex.name();
     Zone zone = context.zone(name);
     boolean own = zone != null && context.isHeldByDeed(zone);
     Papers.Promise promise = apex.promise();
-    if (own && !context.suffixes().isOutdated(name) && !(unchecked && isCheckable(zone, promise))) {
-      return;
+    if (promise == null && context.suffixes().local().has(name)) {
+      return; // no zone moves, and the giver's serials are of another history
     }
+    Ceiling ceiling = apex.ceiling();
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    if (zone != null && own && !context.suffixes().isOutdated(name)) {
+      // A zone from a primary or a resolver cannot be compared.
+      if (!unchecked
+          || !SerialGuard.isNumberedBy(context.island(), zone)
+          || registry.tenures.beganAfterMove(name, ceiling)) {
+        return;
+      }
+      if (promise == null || promise.isAny()) {
+        if (ceiling != null) {
+          serials.takeOverLate(zone, ceiling);
+        }
+        return;
+      }
+    }
     if (zone != null
         && own
         && promise != null
@@ -191,29 +229,21 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
       context.suffixes().current(name);
-      registry.tenures.state.handedOver.remove(name);
+      registry.tenures.forgetHandOver(name);
+      if (settings != null) {
+        settings.applyLate(context, registry.own(), zone, promise);
+      }
       registry.tenures.acknowledge(name, promise);
       return;
     }
     registry.tenures.outdate(name);
-    Ceiling ceiling = apex.ceiling();
     if (ceiling != null) {
       boolean hadLocal = context.suffixes().local().everHad(name);
       serials.takeOver(name, hadLocal ? serials.pastLocal(name, ceiling) : ceiling);
     }
     // Names that come back to the zone which they left need no new zone.
     if (promise != null && !promise.isPartOfZoneAt(context.island())) {
-      registry.tenures.await(name, promise);
+      registry.tenures.await(name, promise, settings);
     }
-  }
-
-  /**
-   * Whether the zone can be compared with the promise. A zone from a primary or a resolver cannot.
-   */
-  private boolean isCheckable(@Nullable Zone zone, Papers.@Nullable Promise promise) {
-    return zone != null
-        && promise != null
-        && !promise.isAny()
-        && SerialGuard.isNumberedBy(context.island(), zone);
   }
 }

@@ -170,7 +170,7 @@ public final class FeedSender {
     if (feed.incoming.isUnderWay()) {
       return; // a list that is partly taken matches no heartbeat
     }
-    if (feed.own && context.suffixes().isSilent()) {
+    if (feed.own && (context.suffixes().isSilent() || feed.deeds.get() == null)) {
       return;
     }
     if (turnstile.hasQueue()) {
@@ -276,6 +276,10 @@ public final class FeedSender {
           : null;
     }
     if (listSent != feed.heartbeat.version()) {
+      if (feed.own
+          && new Partings(context, registry.get()).holdsListBack(feed, subscriber.island)) {
+        return null;
+      }
       // A subscriber that has heard more than we have, by another way, waits for us.
       return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
           ? bulletin(feed, listSent)

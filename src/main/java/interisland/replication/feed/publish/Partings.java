@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.federation.Deeds;
+import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.registry.Registry;
@@ -25,6 +27,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees that no subscriber skips a serial when an own zone leaves the list and goes on, here or at
@@ -38,6 +42,9 @@ import java.util.stream.Collectors;
 public record Partings(Context context, Registry registry) {
   private static final long REVIEW_MS = 3_600_000;
 
+  /** How late an acknowledgement may be before its island counts as out of reach. */
+  private static final long GRACE_MS = 5000;
+
   /** What a part of a tail costs beside its bytes. See {@link Transport#WORK_A_COMMAND}. */
   private static final int PART_WORK = 256;
 
@@ -49,6 +56,10 @@ public record Partings(Context context, Registry registry) {
       return;
     }
     for (Listing listing : change.listed()) {
+      if (own.catalog.get(listing.id()) == null
+          && registry.tenures.isAheadOfPapers(listing.apex())) {
+        own.followers.set(listing.apex(), Cursor.NONE, otherIslands());
+      }
       Tails.Tail tail = own.tails.all().get(listing.apex());
       if (tail != null
           && !listing.hasMoved()
@@ -87,6 +98,13 @@ public record Partings(Context context, Registry registry) {
         || !new TailSteps(context).leadsTo(zone)) {
       dropTail(apex);
     }
+  }
+
+  private List<String> otherIslands() {
+    return registry.topology().federation.parties().stream()
+        .map(Party::name)
+        .filter(name -> registry.topology().isIsland(name) && !name.equals(context.island()))
+        .toList();
   }
 
   private void keepTail(Zone zone, SortedMap<String, Long> holders) {
@@ -142,12 +160,71 @@ public record Partings(Context context, Registry registry) {
 
   private boolean mayLeave(Name apex) {
     return !registry.isHidden(apex)
-        && (!isOurs(apex)
-            || (registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)));
+        && (isOurs(apex)
+            ? registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)
+            : abroad(apex) != Abroad.WITHDRAWN);
+  }
+
+  /** What a moved zone's new island says of it, as far as its list has come. */
+  private enum Abroad {
+    PUBLISHED,
+    /** It is hidden or removed. */
+    WITHDRAWN,
+    /** It lies under a mark, which tells nothing of the zones of a closed suffix. */
+    UNTOLD
+  }
+
+  private Abroad abroad(Name apex) {
+    String holder = registry.tenures.deeds().holder(apex);
+    Feed feed = holder == null ? null : registry.feeds.get(holder);
+    if (feed == null || feed.own || !feed.listed() || !registry.claims.speaksFor(feed, apex)) {
+      return Abroad.PUBLISHED;
+    }
+    Listing above = Deeds.nearest(apex, feed.catalog::get);
+    // A mark at the apex stands for an awaited zone only until the receipt has come.
+    if (above != null
+        && above.apex().equals(apex)
+        && (!above.hasMoved() || context.suffixes().isOutdated(apex))) {
+      return Abroad.PUBLISHED;
+    }
+    return feed.incoming.isUnderWay() || (above != null && above.hasMoved())
+        ? Abroad.UNTOLD
+        : Abroad.WITHDRAWN;
+  }
+
+  /** The next tail that an island has asked for, and that can be answered. It changes nothing. */
+  public @Nullable Name dueTail(Feed own, String island) {
+    return own.tails.due().getOrDefault(island, Collections.emptySortedSet()).stream()
+        .filter(
+            apex ->
+                island.equals(registry.tenures.deeds().holder(apex))
+                    || abroad(apex) != Abroad.UNTOLD)
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isOurs(Name apex) {
     return context.island().equals(registry.tenures.deeds().holder(apex));
+  }
+
+  /**
+   * Whether the zone list must not be queued for an island yet. It would end a replica whose tail
+   * is hidden, and the island is overdue, so the zone may be published before a list can arrive. It
+   * changes nothing.
+   */
+  boolean holdsListBack(Feed own, String island) {
+    return own.tails.all().keySet().stream()
+            .anyMatch(apex -> own.tails.sent(apex, island) != null && registry.isHidden(apex))
+        && Stream.of(Transport.Channel.CONTROL, SessionStream.QUICK.channel)
+            .anyMatch(channel -> isOverdue(island, channel));
+  }
+
+  private boolean isOverdue(String island, Transport.Channel channel) {
+    long latest = context.replica().clock().now() - context.atLeast(GRACE_MS, GRACE_MS);
+    Transport transport = context.transport();
+    return transport.unacknowledgedSince(island, channel).stream()
+        .flatMap(since -> transport.roundTrip(island, since).stream())
+        .anyMatch(back -> back < latest);
   }
 
   /** An island repeats its question, so one is ignored while the answer may be on its way. */
@@ -170,8 +247,11 @@ public record Partings(Context context, Registry registry) {
   /** Sends an island the next parts of the tails that it has asked for. */
   public void sendTails(String island) {
     Tails tails = registry.own().tails;
-    for (long work = 0; work < Transport.WORK_A_COMMAND && tails.due().containsKey(island); ) {
-      Name apex = requireNonNull(tails.due().get(island)).first();
+    for (long work = 0; work < Transport.WORK_A_COMMAND; ) {
+      Name apex = dueTail(registry.own(), island);
+      if (apex == null) {
+        return;
+      }
       Tails.Sent sent = requireNonNull(tails.sent(apex, island));
       TailPart part =
           mayLeave(apex)
@@ -289,7 +369,7 @@ public record Partings(Context context, Registry registry) {
     return any;
   }
 
-  private void dropFollower(Name apex, String island) {
+  public void dropFollower(Name apex, String island) {
     Feed own = registry.own();
     own.dropFollower(apex, island);
     Listing listing = own.catalog.get(apex);

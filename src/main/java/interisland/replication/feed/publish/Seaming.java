@@ -43,7 +43,7 @@ record Seaming(Context context, Feed own, Predicate<Name> hidden) {
 
     for (Name cut : Stream.concat(delisted.stream(), returned(before)).toList()) {
       Listing heir = Deeds.nearest(cut, next);
-      if (heir != null && heir.shape().whole() && !heir.apex().equals(cut) && !hidden.test(cut)) {
+      if (heir != null && heir.shape().whole() && !heir.apex().equals(cut)) {
         add(heir, cut);
       }
     }

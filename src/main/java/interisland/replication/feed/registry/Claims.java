@@ -222,7 +222,33 @@ public final class Claims {
       }
     }
     claims.putAll(areas(claims));
+    tenures.state.formerCuts.removeIf(
+        apex -> before.get(apex) != null || !mayConceal(Deeds.nearest(apex, claims::get)));
+    for (Name apex : tenures.state.formerCuts) {
+      claims.putIfAbsent(
+          apex,
+          Claim.awaited(apex, Objects.requireNonNull(Deeds.nearest(apex, claims::get)).island()));
+    }
     return claims;
+  }
+
+  /** Whether a zone that has left its origin's list may still exist under this claim. */
+  private boolean mayConceal(@Nullable Claim claim) {
+    return claim != null
+        && !isOurs(claim)
+        && !claim.island().equals(Claim.NOBODY)
+        && switch (claim.state()) {
+          case UNLISTED, MOVED, AWAITED, UNCHARTED -> true;
+          case LISTED, MERGED, AREA, VACANT -> false;
+        };
+  }
+
+  /** A replica has gone. A local zone above it takes its names only once a list agrees. */
+  void replicaGone(Name apex) {
+    if (Deeds.nearest(apex, name -> context.suffixes().local().has(name) ? name : null) != null) {
+      registry.tenures.state.formerCuts.add(apex);
+      reviewSoon();
+    }
   }
 
   /**
@@ -270,7 +296,13 @@ public final class Claims {
       return Claim.awaited(name, holder);
     }
     if (feed == null || !feed.listed()) {
-      return new Claim(name, holder, false);
+      Claim was = before.claim(name);
+      boolean known =
+          was != null
+              && (was.listed()
+                  || was.state() == Claim.State.MOVED
+                  || (was.state() == Claim.State.AWAITED && !was.island().equals(holder)));
+      return new Claim(name, holder, known ? Claim.State.MOVED : Claim.State.UNLISTED);
     }
     // A long list's deeds are known before its zones are.
     boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);

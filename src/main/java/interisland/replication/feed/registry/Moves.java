@@ -3,7 +3,6 @@ package interisland.replication.feed.registry;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,8 @@ public final class Moves {
   /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */
   void reassign(Replicas replicas, Serving serving) {
     findCeded();
-    for (Name apex : ceded) {
+    for (Name apex :
+        Stream.concat(ceded.stream(), registry.own().tails.all().keySet().stream()).toList()) {
       String holder = registry.tenures.deeds().holder(apex);
       if (holder != null && registry.topology().isIsland(holder)) {
         registry.follow(holder);
@@ -186,16 +187,13 @@ public final class Moves {
   }
 
   /**
-   * Removes a ceded zone once its new holder has that very version. A zone from a primary stays.
+   * Removes a ceded zone once a later holder has that very version. A zone from a primary stays.
    */
   public void received(String island, Control.Received receipt) {
     Name apex = receipt.apex();
     Zone zone = ceded.contains(apex) ? context.zone(apex) : null;
-    Deed deed = registry.tenures.deeds().of(apex);
     if (zone != null
-        && deed != null
-        && deed.holder().equals(island)
-        && deed.since() == receipt.since()
+        && registry.tenures.isLaterHolder(apex, island, receipt.since())
         && SerialGuard.isNumberedBy(context.island(), zone)
         && Arrays.equals(receipt.digest(), Papers.brief(zone.head().digest()))) {
       new OwnSerials(context.replica(), context.ledger()).end(zone);

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param closed whether nothing under the suffix may leave until the taker's operator says so
  * @param hidden the patterns that hide zones under the suffix
  * @param followed the zones that other islands hold whole. The papers of 0.5.0 give null
+ * @param settings those of the zones that have unusual ones. The papers of 0.5.0 give null
  */
 public record Papers(
     boolean closed,
     List<ZonePattern> hidden,
     List<Apex> apexes,
-    @Nullable List<Followed> followed) {
+    @Nullable List<Followed> followed,
+    @Nullable List<ZoneSettings> settings) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
 
@@ -71,7 +73,7 @@ public record Papers(
   public record Followed(Name apex, long sequence, List<String> islands) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-    this(closed, hidden, apexes, null);
+    this(closed, hidden, apexes, null, null);
   }
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
@@ -87,6 +89,9 @@ public record Papers(
   public byte @Nullable [] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
     if (plain.length > Directory.MAX_PAPERS_BYTES && followed != null) {
+      return new Papers(closed, hidden, apexes, null, settings).toBytes();
+    }
+    if (plain.length > Directory.MAX_PAPERS_BYTES && settings != null) {
       return new Papers(closed, hidden, apexes).toBytes();
     }
     return plain.length > Directory.MAX_PAPERS_BYTES

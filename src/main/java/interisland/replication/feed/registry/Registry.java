@@ -121,6 +121,9 @@ public final class Registry {
   /** Whether the directory awaited joins when the claims were last worked out. */
   private boolean awaitedJoins;
 
+  /** How many names it had answers for at that time. */
+  private int answers;
+
   /** The topology as the last log entry left it. */
   private @Nullable FeedTopology previous;
 
@@ -236,7 +239,10 @@ public final class Registry {
 
   @SuppressWarnings("ReferenceEquality") // as in topology()
   public void reconcile(Replicas replicas) {
-    if (reconciled != topology().federation || awaitedJoins != context.directory().awaitsJoins()) {
+    if (reconciled != topology().federation
+        || awaitedJoins != context.directory().awaitsJoins()
+        || answers != context.directory().answered().size()) {
+      answers = context.directory().answered().size();
       awaitedJoins = context.directory().awaitsJoins();
       claims.reviewSoon();
     }

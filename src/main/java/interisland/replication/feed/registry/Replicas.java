@@ -328,6 +328,7 @@ public final class Replicas {
       } else {
         context.editor().remove(apex);
       }
+      claims.get().replicaGone(apex);
       listener.zoneChanged(apex);
     }
   }

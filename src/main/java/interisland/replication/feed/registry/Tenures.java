@@ -22,10 +22,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +50,34 @@ public final class Tenures {
     /** Other islands' names that have changed hands, and miss until a list has their deed. */
     SortedSet<Name> unlisted = new TreeSet<>();
 
+    /** Where other islands' zones ended a local one, before their suffix moved or was closed. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> formerCuts = new TreeSet<>();
+
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     public SortedSet<Name> released = new TreeSet<>();
 
     /** Our outdated zones that are as a deed of ours named them. */
     public SortedSet<Name> handedOver = new TreeSet<>();
 
+    /** The deed that named each of them. One that was signed under 0.5.0 is not here. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, Deed> handedOverBy = new TreeMap<>();
+
+    /** The settings that awaited zones are to begin with, if those are unusual. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, ZoneSettings> settings = new TreeMap<>();
+
     /** Our suffixes whose deeds have come ahead of their papers. */
     SortedSet<Name> papersDue = new TreeSet<>();
+
+    /** Those of them that the island may have held in a life before it was rebuilt. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> heldBefore = new TreeSet<>();
+
+    /** How far that rebuilding moved the serials of its files on. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int leap;
 
     /** The first digests of the zones that were added under those suffixes. */
     SortedMap<Name, byte[]> addedAs = new TreeMap<>();
@@ -115,14 +137,43 @@ public final class Tenures {
     return Collections.unmodifiableSortedMap(state.awaited);
   }
 
-  public void await(Name apex, Papers.Promise promise) {
+  public void await(Name apex, Papers.Promise promise, @Nullable ZoneSettings settings) {
     state.awaited.put(apex, promise);
+    state.settings.compute(apex, (_, _) -> settings);
     changed();
+  }
+
+  /** The unusual settings of an awaited zone. */
+  public Optional<ZoneSettings> settings(Name apex) {
+    return Optional.ofNullable(state.settings.get(apex));
+  }
+
+  public void handOver(Name apex, Deed deed) {
+    state.handedOver.add(apex);
+    state.handedOverBy.put(apex, deed);
+  }
+
+  public void forgetHandOver(Name apex) {
+    state.handedOver.remove(apex);
+    state.handedOverBy.remove(apex);
+  }
+
+  /**
+   * Whether an island has held a zone's name since this generation, at some time after we handed
+   * the zone over. The zone may have moved on since.
+   */
+  boolean isLaterHolder(Name apex, String island, long since) {
+    Deed now = deeds.of(apex);
+    Deed ours = state.handedOverBy.get(apex);
+    return Stream.of(now, ours)
+            .anyMatch(deed -> deed != null && deed.holder().equals(island) && deed.since() == since)
+        || (now != null && ours != null && now.giver().equals(island) && since > ours.since());
   }
 
   /** Stops awaiting a zone, and returns whether it was awaited. */
   public boolean endWait(Name apex) {
     boolean awaited = state.awaited.remove(apex) != null;
+    state.settings.remove(apex);
     if (awaited) {
       changed();
     }
@@ -135,6 +186,7 @@ public final class Tenures {
 
   public void awaitPapers(Name suffix) {
     state.papersDue.add(suffix);
+    state.heldBefore.remove(suffix);
     context.editor().snapshot().all().stream()
         .filter(this::isCurrent)
         .forEach(this::noteFirstVersion);
@@ -148,6 +200,7 @@ public final class Tenures {
 
   /** The papers have been read, or the suffix has left. */
   public void endWaitForPapers(Name suffix) {
+    state.heldBefore.remove(suffix);
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
       state.addedSoas.keySet().retainAll(state.addedAs.keySet());
@@ -155,8 +208,43 @@ public final class Tenures {
   }
 
   /** The island was rebuilt from files, which may be of any time after the deeds that it has. */
-  public void endAllWaitsForPapers() {
-    List.copyOf(state.papersDue).forEach(this::endWaitForPapers);
+  public void rebuilt(int leap) {
+    state.heldBefore.addAll(state.papersDue);
+    state.leap = leap;
+  }
+
+  private boolean wasHeldBefore(Name name) {
+    Deed deed = deeds.of(name);
+    return deed != null && state.heldBefore.contains(deed.suffix());
+  }
+
+  /**
+   * Whether a zone has moved here, and was added before the papers that will name its followers.
+   */
+  public boolean isAheadOfPapers(Name apex) {
+    return state.addedAs.containsKey(apex) && !wasHeldBefore(apex);
+  }
+
+  /**
+   * Whether a rebuilt island's zone began as a file from after the move, which no papers can name.
+   * Its first serial is the file's own, or a leap further on.
+   */
+  public boolean beganAfterMove(Name apex, @Nullable Ceiling ceiling) {
+    if (!wasHeldBefore(apex)) {
+      return false;
+    }
+    Rr first = firstSoa(apex);
+    if (first == null || ceiling == null) {
+      return true;
+    }
+    int ahead = Serials.of(first) - ceiling.serial();
+    int fileAhead = ahead - state.leap;
+    return (ahead > 0 && ahead < state.leap / 2) || fileAhead > 0;
+  }
+
+  private @Nullable Rr firstSoa(Name apex) {
+    byte[] soa = state.addedSoas.get(apex);
+    return soa == null ? null : Rr.read(new ByteReader(soa));
   }
 
   /**
@@ -167,13 +255,14 @@ public final class Tenures {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     if (zone == null || !context.suffixes().isOutdated(apex)) {
-      state.handedOver.remove(apex); // a restore replaces an outdated zone with itself
+      forgetHandOver(apex); // a restore replaces an outdated zone with itself
     }
     if (zone == null || !isCurrent(zone)) {
       forgetFirstVersion(apex);
       return List.of();
     }
     if (promise != null) {
+      settings(apex).ifPresent(settings -> settings.applyRefusal(context, zone, promise));
       endWait(apex);
       if (promise.matches(zone.head().digest())) {
         acknowledge(apex, promise);
@@ -220,8 +309,7 @@ public final class Tenures {
     if (digest == null || promise.matches(digest)) {
       return digest != null;
     }
-    byte[] soa = state.addedSoas.get(zone.apex());
-    Rr first = soa == null ? null : Rr.read(new ByteReader(soa));
+    Rr first = firstSoa(zone.apex());
     return first != null
         && ceiling != null
         && Serials.isNewer(Serials.of(first), ceiling.serial())
