@@ -52,12 +52,12 @@ Such a remnant now also ends with a list that is known to have been made since t
 ## What is left
 
 - `restore_denies_first_site`: a backup that shows no fleet raises no `awaits-joins`. Nothing in it tells a future headquarters from any other authority, so a fix would make every restored authority's absent names miss through a blackout. No fix was built.
-- While cuts are unknown, a wildcard, a delegation or an empty non-terminal still answers for a name of the unknown zone.
+- While cuts are unknown, an empty non-terminal still answers for a name of the unknown zone. So does a wildcard or a delegation, [except in a local zone](bugs/wildcard-answers-for-unknown-zone.md).
 - Under `resume --no-wait`, other islands' whole replicas still deny a forgotten site's names.
 - A local zone strictly below an area does not wait to learn whether a site holds its own name, as asking would tell that name.
 - A closed suffix counts only if its mark is at the suffix. A zone that `resume --except` left out does not hold back a local zone below it.
 - An origin or hub at 0.5.0 passes on no seams, and merges from before the upgrade have none.
-- KW13, a list without deeds in the moment after a conversion from 0.4, was not tried.
+- KW13 is [mended at the origin](bugs/converted_list_has_no_deeds.md), and not at a hub.
 - KW26, a catalog's new member after a restore with the primary down, was not tried. `Claim.State.UNCHARTED` could cover it, at the price of the first point.
 - KW27: a zone that is removed before its holder hears of the offer cannot be told from any other removal.
-- The lead about a root replica that a reply made before the first list is covered by `UnknownCuts`, by reading. The lead about a removed site that an excerpt never knew was not tried.
+- The lead about a root replica that a reply made before the first list is covered by `UnknownCuts`, as `LocalZonesTest` shows. The lead about a removed site that an excerpt never knew was not tried.

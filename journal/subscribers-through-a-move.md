@@ -31,6 +31,6 @@ The subscriber's history outlives its replica. Otherwise the tail would be appli
 **What is left.** In these cases a subscriber still takes a later copy. Two have tests that are expected to fail: `PartingTest.norDoTwoMovesInOneBlackout` and `norDoesAZoneThatIsAddedBeforeItsPapers`. The others come from reading.
 
 - The zone is updated at its new origin and moves again, before the subscriber has had it from there. The subscriber has by then given up the replica that a second tail would need.
-- The new origin is itself a subscriber that is behind, or adds the zone before the papers come.
+- The new origin is itself a subscriber that is behind, or updates the zone while its suffix is closed.
 - The new origin retires a key, or all its gateways restart between the zone's first update and the sealing of its first copy.
 - Either origin is restored, or the subscriber or either origin runs 0.5.0.

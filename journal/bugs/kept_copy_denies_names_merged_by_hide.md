@@ -1,9 +1,13 @@
-# Names that were merged by `hide` are denied by a new subscriber
+# A replica denied a name that was merged by `hide`
 
-Script: `checks/known/kept_copy_denies_names_merged_by_hide.py`. **Open.** Found by the independent check of [the rule for cuts](../cuts.md). It has no id in `KNOWN-BUGS.md`.
+Found by the independent check of cuts, with the script `kept_copy_denies_names_merged_by_hide`.
 
-**How it shows.** A name is added to the parent, and the child zone is then hidden. A new site denies the name until it has caught up, which took 25 s at 64 kbit/s.
+**How it showed.** A new site gave NXDOMAIN for a name that had always existed, until it caught up.
 
-**Cause.** `Seaming.beforeListing` adds no seam for a hidden cut.
+**Cause.** `Seaming` noted no seam for a hidden cut.
 
-**To try.** Add the seam, since the fold that follows takes its name out.
+**Fix.** It notes one, which is folded into the apex in the same step, so the name never leaves.
+
+**Test.** `CutsTest.aNameThatIsMergedByHidingIsNotDeniedAndItsZoneIsNotNamed`.
+
+**Cost.** After a `hide`, absent names miss at each replica of the zone above that is behind. `aHeldDenialComesBackUnaskedAfterAHide` shows that this ends by itself.

@@ -1,9 +1,15 @@
-# A restart while a zone is hidden skips serials
+# A restart between `hide` and `publish` skipped serials at a subscriber
 
-Script: `restart_while_hidden_skips_serials`. Found by the independent check of the fixes for loads.
+Found by the independent check of moves, with the script `restart_while_hidden_skips_serials`.
 
-**How it shows.** While a subscriber's link is down, a zone gets updates and is hidden. Its origin restarts, and publishes it unchanged. The subscriber then takes a fresh copy, and lacks the serials between.
+**How it showed.** A subscriber behind a dead link went from serial 2 to 5 by a fresh copy.
 
-**Cause.** Not confirmed. The restarted gateway may no longer know that the link is silent, and so queue a heartbeat without the zone.
+**Cause.** A restarted leader takes the link to be open. It queued the list without the zone, which later ended the replica.
 
-**Still open.** No fix has been tried. The script is in `checks/known`.
+**Fix.** While a hidden zone has a tail for an island that is 5 s overdue with an acknowledgement, no list is queued for it. That is replicated state, so it outlasts a restart or a change of leader.
+
+**Test.** `PartingTest.norDoesARestartThatForgetsTheLinksSilenceInBetween`.
+
+**Cost.** Such an island hears of the `hide`, and of other changes, only after its next acknowledgement has come.
+
+Having the subscriber keep its replica and ask was rejected: it must drop a hidden zone when it hears. A list that is queued before anything is overdue still ends the replica.

@@ -1,9 +1,15 @@
-# An upgrade in an outage stops a local zone's denials
+# An upgrade in an outage stopped a local zone's denials
 
-Script: `checks/known/upgrade_in_outage_stops_local_denials.py`. **Open.** Found by the independent check of [the rule for cuts](../cuts.md). It has no id in `KNOWN-BUGS.md`. That rule caused it.
+Found by the independent check of moves, with the script `upgrade_in_outage_stops_local_denials`.
 
-**How it shows.** A site of 0.5.0 has a local zone over sites that it knows, and is upgraded while its link is down. That zone's absent names get tickets until the link is back. Its other names answer.
+**How it showed.** A name that a site's local zone lacked got a ticket until the link was back.
 
-**Cause.** `UnknownCuts.mayHide` needs the area's wildcard among the answered names, and 0.5.0 never asked for it. The rule stays, since a false denial is worse than a miss.
+**Cause.** 0.5.0 watched the area's sites by a pattern. The rule for cuts wants the same wildcard answered by name.
 
-**To try.** Read a confirmed watch of 0.5.0 as that answer.
+**Fix.** A wildcard counts as answered if the last wish had it as a pattern, and headquarters has acknowledged that wish and answered its names.
+
+**Test.** `UnknownSitesTest.aLocalZoneOverSitesThatAreWatchedAlreadyNeedsNoLink`.
+
+**Cost.** If the link fails between that acknowledgement and the briefing that follows it, the site denies as 0.5.0 did.
+
+The first try changed nothing: the claims were worked out before the question was put, and not again.

@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.cluster.state.Timekeeper;
 import interisland.dns.Name;
@@ -108,7 +107,6 @@ class LoneAuditTest {
   }
 
   @Test
-  @KnownBug("unsound-copy-stalls-feed")
   void aCopyOfAnUnsoundZoneHoldsUpNoOtherZone() {
     subscribe(OTHER);
     subscribe(EARTH);

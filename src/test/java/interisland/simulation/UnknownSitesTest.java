@@ -142,7 +142,7 @@ class UnknownSitesTest {
     start("hq.", "owner.fleet.");
     order("asker", new FeedCommand.Subscribe(List.of(ZonePattern.of("*.fleet."))));
     world.run(MINUTE);
-    machine("hq").kill();
+    world.space.direction("asker", "hq").down = true;
 
     add("asker", "fleet.", true);
     world.run(SECOND);

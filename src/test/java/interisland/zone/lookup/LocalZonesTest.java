@@ -72,6 +72,8 @@ class LocalZonesTest {
     rig.tables.setClaims(List.of(new Claim(Name.ROOT, "earth", false)));
 
     assertThat(rig.ask("printer.local.", "A")).isNull();
+    rig.tables.installPartial(Name.ROOT, Rig.INFO, Rig.HEAD);
+    assertThat(rig.ask("printer.local.", "A")).isNull();
     assertThat(List.of("localhost.", "app.localhost."))
         .allMatch(name -> rig.ask(name, "A").getSection(Section.ANSWER).size() == 1);
   }

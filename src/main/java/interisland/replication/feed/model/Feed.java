@@ -199,7 +199,7 @@ public final class Feed {
   }
 
   public boolean holdsBack(Zone zone) {
-    return own && SerialGuard.isHeldBack(origin, zone);
+    return own && (zone.info().unsound() || SerialGuard.isHeldBack(origin, zone));
   }
 
   public boolean wants(Name apex) {

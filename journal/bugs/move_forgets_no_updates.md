@@ -1,0 +1,13 @@
+# A zone forgot `--no-updates` in a move
+
+Found by the independent check of moves, with the script `move_forgets_no_updates`.
+
+**How it showed.** The new island took an update, and then refused the zone's next file.
+
+**Cause.** The papers did not have the setting.
+
+**Fix.** As for [the bound](move_forgets_staleness_bound.md). The papers also say whether the files have every update, so the next file needs no base.
+
+**Test.** The same two of `StandingTest`.
+
+**Cost.** None beyond that.
