@@ -15,3 +15,8 @@ Script: `signed_apex_dname_cannot_change`. Found by the independent check of the
 ## What the independent checks tried
 
 The independent check ran the script again, which passed, and confirmed the stated cost: one ordinary name was taken below the DNAME, which 0.3.0 refused, and lookups still followed the DNAME. A load with two NSEC3 chains, or with a chain before its NSEC3PARAM, was refused, as on 0.3.0.
+
+## The one ordinary name (KO30)
+
+A name that the transaction itself leaves below the DNAME must now have an NSEC3 record. `LargeVerdictTest.anOrdinaryNameMayNotTakeThatNsec3sPlace` failed without that.
+A draft cannot list its names, so one that was there before the DNAME, or came in an earlier piece, is still only counted. Lookups follow the DNAME all the same. `norMayOneThatWasThereBeforeTheDname` is expected to fail, as `apex-dname-over-one-name`.

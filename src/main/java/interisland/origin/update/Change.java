@@ -236,7 +236,13 @@ final class Change {
       return draft.children(owner) > vanishingChildren(owner);
     }
     long names = draft.size();
-    for (Owned owned : owners.values()) {
+    for (var entry : owners.entrySet()) {
+      Owned owned = entry.getValue();
+      if (!entry.getKey().equals(apex)
+          && !owned.records.isEmpty()
+          && !Admission.has(owned.records, Type.NSEC3)) {
+        return true;
+      }
       names += Boolean.compare(owned.before.isEmpty(), owned.records.isEmpty());
     }
     return names > (Admission.has(standing(apex), Type.NSEC3PARAM) ? 2 : 1);
