@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -198,9 +199,9 @@ record Inquiry(
             () -> failover.ask(way.resolver(), server -> ask(server, type).thenApply(requireFresh)))
         .exceptionallyCompose(
             failure ->
-                expired.get() instanceof Part part
-                    ? CompletableFuture.completedFuture(part)
-                    : CompletableFuture.failedFuture(failure));
+                Optional.ofNullable(expired.get())
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> CompletableFuture.failedFuture(failure)));
   }
 
   private CompletableFuture<Part> ask(Server server, int type) {

@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -111,8 +112,8 @@ final class Offers {
   private void note(Server address, boolean isSilent) {
     if (isSilent) {
       silent.computeIfAbsent(address, _ -> new Silence());
-    } else if (silent.remove(address) instanceof Silence ended) {
-      ended.unheard.forEach(due);
+    } else {
+      Optional.ofNullable(silent.remove(address)).ifPresent(ended -> ended.unheard.forEach(due));
     }
   }
 

@@ -238,8 +238,9 @@ public final class Refresher {
   private boolean isAuditDue(Source source, long now) {
     Upstream.Standing standing = standing(source);
     long period = Math.max(LEAST_AUDIT_PERIOD_MS, standing.staleAfterMs());
+    RefreshFailure trouble = standing.trouble();
     boolean afterGap =
-        standing.trouble() instanceof RefreshFailure trouble
+        trouble != null
             ? trouble.kind() == RefreshFailure.Kind.UNREACHABLE
             : now - standing.confirmedAt()
                 > 2 * timer(source, REFRESH_FROM_END) + AgreedTime.TOLERANCE_MS;

@@ -171,7 +171,10 @@ public final class Overrides {
    */
   static boolean leavesToZone(Zones zones, ChainStep link, int type) {
     return switch (type) {
-      case Type.SOA, Type.NS -> zones.get(link.toName()) instanceof Zone zone && zone.whole();
+      case Type.SOA, Type.NS -> {
+        Zone zone = zones.get(link.toName());
+        yield zone != null && zone.whole();
+      }
       case Type.DNSKEY ->
           isApex(zones, link.toName())
               && of(zones, link.toName()).stream().noneMatch(record -> record.type() == type);

@@ -139,9 +139,8 @@ public final class Publisher {
     if (listing != null && !listing.hasMoved()) {
       own.ownList.outdate(listing.id());
       own.touched.add(listing.id());
-      boundShortened |=
-          context.zone(apex) instanceof Zone zone
-              && zone.info().staleAfterMs() < listing.shape().staleAfterMs();
+      Zone zone = context.zone(apex);
+      boundShortened |= zone != null && zone.info().staleAfterMs() < listing.shape().staleAfterMs();
       catchAllChanged |= listing.shape().whole() && LocalZones.CATCH_ALLS.contains(apex);
     } else if (staysHome(apex)) {
       unreleased.add(apex);

@@ -74,7 +74,8 @@ final class ReplyPace {
     }
     // This reply may bring a shorter bound than the last heartbeat went by.
     for (Name apex : subscriber.due) {
-      if (replica.zones().snapshot().get(apex) instanceof Zone zone) {
+      Zone zone = replica.zones().snapshot().get(apex);
+      if (zone != null) {
         nextHeartbeat = Math.min(nextHeartbeat, now + zone.info().staleAfterMs() / BEATS_PER_BOUND);
       }
     }
