@@ -9,3 +9,7 @@ Found by the independent check of the fixes to restores and loads. It is KW22.
 **Test.** `ForeignZoneTest.soDoesANameThatTheDisputedZoneAnswers`.
 
 **Cost.** See [the rule](../cuts.md#cost).
+
+## What an independent check then tried
+
+An independent check read this change and saw no fault in it. It ran no case of its own for it.

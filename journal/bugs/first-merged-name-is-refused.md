@@ -9,3 +9,7 @@ Found by the work on [deeds](../deeds.md). It is KW28.
 **Test.** `CutsTest.theFirstNameThatIsMergedIntoTheRootIsListedAtOnce`.
 
 **Cost.** See [the rule](../cuts.md#cost).
+
+## What an independent check then tried
+
+An independent check read this change and saw no fault in it. It ran no case of its own for it.

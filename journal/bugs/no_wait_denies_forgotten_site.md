@@ -9,3 +9,7 @@ Found by the independent check of zones and names, on real processes, with the s
 **Test.** `UnknownSitesTest.aResumeThatDoesNotWaitDeniesNoNameOfAForgottenSite`.
 
 **Cost.** See [the rule](../cuts.md#cost).
+
+## What an independent check then tried
+
+An independent check resumed a headquarters with `--no-wait` while one site was away. Another site got published names, and its tickets for absent ones ended when the first site was back. But names that exist in hidden and local zones got NXDOMAIN while absent ones waited, which tells them apart (`no_wait_tells_hidden_names_apart`).

@@ -9,3 +9,7 @@ Found by the independent check of zones and names, on real processes, with the s
 **Test.** `CutsTest.aListDoesNotDropAZoneThatALaterReplyToldOf`.
 
 **Cost.** See [the rule](../cuts.md#cost).
+
+## What an independent check then tried
+
+An independent check merged a zone and added it again, with 0.5.0 at either end of the link. Its name was never denied, and ended up answered from the new zone. It did not force a reply to overtake a list.

@@ -9,3 +9,7 @@ Found by the independent check of zones and names, on real processes, with the s
 **Test.** `LatePapersTest.aZoneIsHiddenOnlyIfItsAdditionSucceeds`, which uses the new command and so cannot run on the old code.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check read this change and saw no fault in it. It ran no case of its own for it.
