@@ -1,9 +1,13 @@
-# `keys renew-peers` fails under umask 177
+# Keys could not be renewed under umask 177
 
-Script: `checks/known/renew_peers_fails_under_umask.py`. **Open.** Found by the independent check of the last mends. It has no id in `KNOWN-BUGS.md`.
+Script: `renew_peers_fails_under_umask`. It has no id. Found by the independent check of the last fixes for keys.
 
-**How it shows.** An owner who is not root gets "permission denied", and a draft folder stays. The secrets are unchanged.
+**How it showed.** `keys renew-peers` failed with "permission denied", and left a folder behind.
 
-**Cause.** The private folder that the mend of `renew_peers_drops_acl` added has no search bit.
+**Cause.** A mend had put the draft in a private folder, and the umask took that folder's search bit.
 
-**To try.** Set its mode just after it is made.
+**Fix.** The folder's mode is set once it is made.
+
+**Test.** `PrivateFilesTest.theDraftsFolderCanBeEnteredWhateverTheUmaskLeftOfIt`.
+
+**Cost.** None.

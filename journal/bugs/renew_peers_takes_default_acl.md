@@ -1,9 +1,13 @@
-# Renewed secrets take their folder's default ACL
+# A rewritten secrets file took its folder's default ACL
 
-Script: `checks/known/renew_peers_takes_default_acl.py`. **Open.** Found by the independent check of the last mends. It has no id in `KNOWN-BUGS.md`.
+Script: `renew_peers_takes_default_acl`. It has no id. Found by the independent check of the last fixes for keys.
 
-**How it shows.** After `keys renew-peers`, a user whom the folder's default ACL names can read a secrets file of mode 0440.
+**How it showed.** After `keys renew-peers`, another user could read the keys, and the gateway could not.
 
-**Cause.** The draft inherits that ACL, and the copied mode opens its mask. The mend that keeps the mode brought this. It stays, since the lockout before it needed no ACL.
+**Cause.** The draft inherited the ACL, and a copy of a file that has none removes none.
 
-**To try.** Copy the file to a draft where no default ACL applies, or refuse such a folder.
+**Fix.** The draft's private folder loses its default ACL before the draft is made. Java has no call for that, so it uses `removexattr`.
+
+**Test.** `PrivateFilesTest.oneWithNoAclDoesNotTakeItsFoldersDefault`.
+
+**Cost.** None.

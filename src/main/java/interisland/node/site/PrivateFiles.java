@@ -2,6 +2,11 @@ package interisland.node.site;
 
 import interisland.base.store.Folders;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
 /** Writes files that only their owner may read. */
@@ -35,6 +41,7 @@ public final class PrivateFiles {
     Path drafts = Files.createTempDirectory(folder, ".draft");
     Path draft = drafts.resolve("draft");
     try {
+      ignoreDefaults(drafts);
       Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
       Files.setPosixFilePermissions(draft, Set.of(PosixFilePermission.OWNER_WRITE));
       Files.writeString(draft, text);
@@ -54,6 +61,24 @@ public final class PrivateFiles {
     } finally {
       Files.deleteIfExists(draft);
       Files.delete(drafts);
+    }
+  }
+
+  /** Undoes what the umask and its parent's default ACL have done to a new folder. */
+  @SuppressWarnings("restricted") // Java has no view of a POSIX ACL
+  static void ignoreDefaults(Path folder) throws IOException {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    Linker linker = Linker.nativeLinker();
+    MethodHandle remove =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("removexattr"),
+            FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.ADDRESS));
+    try (Arena arena = Arena.ofConfined()) {
+      // For the folder's owner, it fails only where there is no ACL to remove.
+      remove.invokeExact(
+          arena.allocateFrom(folder.toString()), arena.allocateFrom("system.posix_acl_default"));
+    } catch (Throwable e) {
+      throw new LinkageError("removexattr", e);
     }
   }
 }

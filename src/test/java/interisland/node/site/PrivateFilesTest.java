@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,23 @@ class PrivateFilesTest {
     assertThat(python(SHOW_RIGHTS, file)).isEqualTo(rights);
     assertThat(file).hasContent("new keys");
     assertThat(folder.toFile().list()).containsExactly("secrets.toml");
+  }
+
+  @Test
+  void oneWithNoAclDoesNotTakeItsFoldersDefault(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("secrets.toml"), "the old keys");
+    String rights = python("os.chmod(file, 0o440)\n" + SHOW_RIGHTS, file);
+    var _ = python(SET_ACL.replace("acl_access", "acl_default"), folder);
+    PrivateFiles.rewrite(file, "new keys");
+    assertThat(python(SHOW_RIGHTS, file)).isEqualTo(rights);
+  }
+
+  @Test
+  void theDraftsFolderCanBeEnteredWhateverTheUmaskLeftOfIt(@TempDir Path folder) throws Exception {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rw-------"));
+    PrivateFiles.ignoreDefaults(folder);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+        .isEqualTo("rwx------");
   }
 
   /** Java has no view of a POSIX ACL. */
