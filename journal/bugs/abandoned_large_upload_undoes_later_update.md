@@ -1,11 +1,21 @@
-# An abandoned large upload undoes a later update
+# A paused gateway applied the start of an abandoned upload
 
-Script: `abandoned_large_upload_undoes_later_update`. Found by the independent check of the fixes for repeated and abandoned requests.
+Script: `abandoned_large_upload_undoes_later_update`. It has no id. Found by the independent check of the fixes for retries.
 
-**How it showed.** curl posted 6,000 lines to a paused gateway, gave up, and sent them to another. One record was then deleted. The first gateway went on and applied 5,000 lines, so the record came back.
+**How it showed.** 6,000 lines lay at a paused gateway. Their client gave up, sent them elsewhere, and deleted one record. The gateway went on, applied the first 5,000, and the record was back.
 
-**Cause.** The close waits behind the rest of the body, and `Upload.handOver` looks only 256 bytes ahead.
+**Cause.** [The look for a close](paused_gateway_carries_out_abandoned_order.md) sees only one that is next in the socket. This one waited behind the rest of the body.
 
-**Fix.** None has been tried yet; the manual now states the limit. Looking further ahead is not enough, since the close may still be in the client's own socket. The next thing to try is one rule for both ports: refuse a change that may have lain unread across a long pause of the process. It must cover connections that were not yet accepted, and must not fire on a machine that is only busy.
+**Fix.** `Pauses` notices a gap of 1.5 s in a loop's ticks. A call that was under way then, or begins within 10 s, reads 12 MiB further before its next batch. That is more than both sockets hold, so it meets either the close or bytes that a living client wrote after the pause.
 
-**Test.** `checks/known/abandoned_large_upload_undoes_later_update.py`, which is expected to fail.
+| rule that was weighed | why not |
+|---|---|
+| refuse every large upload that spans a pause | One long collection of garbage would break off a sound upload. |
+| always read ahead | A slow stream's lines would wait for megabytes more. |
+| send an interim reply, to draw a reset | Linux gives the queued bytes before the reset, and some clients take that reply for the last. |
+
+**Tests.** `AbandonedCallTest.severalBatchesThatWaitedOutAPauseAreAppliedOnlyIfTheirClientStillWaits`, and `PausesTest`.
+
+**Cost.** Up to 12 MiB of the calls' budget for each upload, after a pause. A call that finds no room is refused.
+
+**What is left.** A change is still late if the close is lost, or the pause falls between the look and the log. No rule can end that, since a client may give up a moment before its change is saved. An upload that waited at a starting gateway is not read ahead.

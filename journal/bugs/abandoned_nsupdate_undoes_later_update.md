@@ -1,11 +1,14 @@
-# An abandoned nsupdate undoes a later update
+# A paused gateway applied an abandoned RFC 2136 update
 
-Script: `abandoned_nsupdate_undoes_later_update`. Found by the independent check of the fixes for repeated and abandoned requests.
+Script: `abandoned_nsupdate_undoes_later_update`. It has no id. Found by the independent check of the fixes for retries.
 
-**How it showed.** `nsupdate -v` timed out at a paused gateway, added its record at another, and deleted it. The first gateway went on after 135 s, and the record came back.
+**How it showed.** An update lay 135 s in a paused gateway's socket. It was then applied, and undid a later deletion.
 
-**Cause.** The 2 minutes begin when the request is read, and the DNS port does not look for a close. The second run signs other bytes, so no receipt matches.
+**Cause.** [Its deadline](paused_gateway_applies_resent_update_again.md) began only when it was read.
 
-**Fix.** None has been tried yet; the manual now states the limit. A look for the close would not cover UDP. See [the same fault over HTTP](abandoned_large_upload_undoes_later_update.md) for a rule that would.
+**Fix.** For 10 s after [a pause](abandoned_large_upload_undoes_later_update.md), an update is applied only if it was signed within a second of the gateway's clock. Any other goes to the log as overdue, so that a repeat still gets its first reply.
+Looking for a close was rejected. UDP has none, and a TCP client may close its own side and still await replies.
 
-**Test.** `checks/known/abandoned_nsupdate_undoes_later_update.py`, which is expected to fail.
+**Test.** `ResentUpdateTest.afterAPauseOnlyAFreshlySignedUpdateIsApplied`.
+
+**Cost.** In those 10 s, a client that is still waiting, or whose clock is over a second off, gets SERVFAIL and must send the update again.

@@ -78,7 +78,7 @@ final class Api {
             gateway.desk(),
             gateway.counter(),
             island.partials().usage()),
-        new UpdateRoutes(gateway.updater()),
+        new UpdateRoutes(gateway.updater(), gateway.pauses()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
         new ResumeRoutes(island, gateway.fence(), hidden),

@@ -3,6 +3,7 @@ package interisland.node.gateway;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
+import interisland.base.time.Pauses;
 import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.FenceNetwork;
 import interisland.cluster.folder.CheckpointPolicy;
@@ -86,6 +87,7 @@ public final class Gateway {
   private final HeldMisses heldMisses;
   private final RequestDispatcher answerer;
   private final Refresher refresher;
+  private final Pauses pauses;
 
   public Gateway(
       Identity identity, Environment machine, Ports ports, CheckpointPolicy checkpoints) {
@@ -131,6 +133,7 @@ public final class Gateway {
         new Transfers(
             fence, island.ledger(), this::isReused, environment.state(), ports.background());
     refresher = new Refresher(state, island.upstream());
+    pauses = new Pauses(environment.raft());
     SignedRequests exchange =
         new KeyedExchange(
             identity.access(),
@@ -140,6 +143,7 @@ public final class Gateway {
             refresher,
             ports.exchangeLoop(),
             ports.wallClock(),
+            () -> pauses.anySince(pauses.beforeArrival()),
             environment.random());
     heldMisses = new HeldMisses(desk, fence, environment.clock(), ports.exchangeLoop());
     answerer =
@@ -238,6 +242,10 @@ public final class Gateway {
 
   public Island island() {
     return island;
+  }
+
+  public Pauses pauses() {
+    return pauses;
   }
 
   public Updater updater() {

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Clock;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +64,7 @@ public final class KeyedExchange implements SignedRequests {
   private final Loop loop;
   private final TimedTurns turns;
   private final Clock clock;
+  private final BooleanSupplier wasPaused;
   private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
 
@@ -73,6 +76,7 @@ public final class KeyedExchange implements SignedRequests {
    *
    * @param needsNoKey whether an address may transfer a zone without TSIG
    * @param clock real time, which clients' signatures carry
+   * @param wasPaused whether a request that is read now may have waited out a pause
    */
   public KeyedExchange(
       Access access,
@@ -81,7 +85,8 @@ public final class KeyedExchange implements SignedRequests {
       Transfers transfers,
       Notifications notifications,
       Loop loop,
-      Clock clock,
+      InstantSource clock,
+      BooleanSupplier wasPaused,
       RandomGenerator random) {
     this.random = random;
     this.notifications = notifications;
@@ -91,7 +96,8 @@ public final class KeyedExchange implements SignedRequests {
     this.transfers = transfers;
     this.loop = loop;
     turns = new TimedTurns(loop);
-    this.clock = clock;
+    this.clock = clock.withZone(ZoneOffset.UTC);
+    this.wasPaused = wasPaused;
   }
 
   @Override
@@ -230,9 +236,11 @@ public final class KeyedExchange implements SignedRequests {
         .thenCompose(sent -> sent);
   }
 
+  /** After a pause, only a signature of this very moment shows that its client still waits. */
   private boolean isInTime(TSIGRecord signature) {
-    return clock.instant().getEpochSecond()
-        <= signature.getTimeSigned().plus(signature.getFudge()).getEpochSecond();
+    long age = clock.instant().getEpochSecond() - signature.getTimeSigned().getEpochSecond();
+    return age <= signature.getFudge().toSeconds()
+        && (Math.abs(age) <= 1 || !wasPaused.getAsBoolean());
   }
 
   private long connection(Replies replies) {

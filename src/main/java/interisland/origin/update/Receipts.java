@@ -57,6 +57,11 @@ final class Receipts {
           clock.during(fudge.multipliedBy(2).plus(MARGIN).toMillis()));
     }
 
+    /** For a request that may get its first result, but not be applied. */
+    Stub overdue() {
+      return new Stub(minute, mac, Long.MIN_VALUE, keepMs);
+    }
+
     static Stub read(ByteReader in) {
       return new Stub(in.varint(), in.raw(MAC_BYTES), in.u64(), in.varint());
     }
@@ -115,7 +120,7 @@ final class Receipts {
   }
 
   /** It leaves the outcome open, as the same bytes may have been applied long ago. */
-  static Refusal tooLate() {
+  private static Refusal tooLate() {
     return new Refusal(Refusal.Reason.UNAVAILABLE, "the update waited too long at this gateway");
   }
 

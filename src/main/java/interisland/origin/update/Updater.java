@@ -162,7 +162,7 @@ public final class Updater {
    * request that the island has taken before gets its first outcome again.
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
-   * @param inTime whether its signature, if it has one, would still be accepted
+   * @param inTime whether it may still be applied, by the age of its signature
    */
   public CompletableFuture<Integer> update(
       Message message, long connection, BooleanSupplier inTime) {
@@ -187,11 +187,9 @@ public final class Updater {
     }
     ByteWriter out = new ByteWriter();
     if (message.getTSIG() != null) {
-      Receipts.Stub.of(message.getTSIG(), replica.clock()).write(out.u8(Requests.SIGNED));
+      Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.
-      if (!inTime.getAsBoolean()) {
-        return CompletableFuture.failedFuture(Receipts.tooLate());
-      }
+      (inTime.getAsBoolean() ? stub : stub.overdue()).write(out.u8(Requests.SIGNED));
     } else {
       out.u8(Requests.DYNAMIC);
     }

@@ -197,6 +197,11 @@ public final class Call implements AutoCloseable {
     return body.stream();
   }
 
+  /** See {@link RequestBody#readAhead}. */
+  void readAhead(int bytes) {
+    body.readAhead(bytes);
+  }
+
   /**
    * Refuses a change whose client has given up. It may have made the change elsewhere since, and
    * later ones that this would undo.

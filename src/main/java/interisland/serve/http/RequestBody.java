@@ -4,13 +4,16 @@ import static interisland.base.health.Refusal.invalid;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -27,6 +30,7 @@ final class RequestBody {
   private final Request request;
   private final Caller caller;
   private final Budget.Share share;
+  private final Queue<ByteArrayInputStream> ahead = new ArrayDeque<>();
   private @Nullable InputStream body;
   private Runnable atEnd = () -> {};
   private boolean brokenOff;
@@ -60,7 +64,7 @@ final class RequestBody {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         int read;
         try {
-          read = in.read(bytes, offset, length);
+          read = ahead.isEmpty() ? in.read(bytes, offset, length) : take(bytes, offset, length);
         } catch (IOException e) {
           brokenOff = true;
           throw e;
@@ -77,6 +81,31 @@ final class RequestBody {
         // The rest of the body is read after the reply.
       }
     };
+  }
+
+  /** Receives so many more bytes, or all that are left, and keeps them for {@link #stream}. */
+  void readAhead(int bytes) {
+    try {
+      for (int left = bytes; left > 0 && !brokenOff; left -= CHUNK_BYTES) {
+        byte[] chunk = chunk(rawBody());
+        if (chunk.length == 0) {
+          return;
+        }
+        share.add(chunk.length);
+        ahead.add(new ByteArrayInputStream(chunk));
+      }
+    } catch (IOException lost) {
+      brokenOff = true;
+    }
+  }
+
+  private int take(byte[] bytes, int offset, int length) {
+    int read = ahead.element().read(bytes, offset, length);
+    if (ahead.element().available() == 0) {
+      ahead.remove();
+    }
+    share.add(-read);
+    return read;
   }
 
   private InputStream rawBody() {

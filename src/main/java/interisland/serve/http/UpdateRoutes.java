@@ -1,6 +1,7 @@
 package interisland.serve.http;
 
 import interisland.base.health.Refusal;
+import interisland.base.time.Pauses;
 import interisland.dns.Name;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
@@ -34,9 +35,14 @@ public final class UpdateRoutes implements RouteGroup {
   /** Long enough for the largest transaction; a lost majority fails much sooner. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
-  private final Updater updater;
+  /** More than the sockets at both ends hold, by Linux's defaults. */
+  private static final int IN_FLIGHT_BYTES = 12 << 20;
 
-  public UpdateRoutes(Updater updater) {
+  private final Updater updater;
+  private final Pauses pauses;
+
+  public UpdateRoutes(Updater updater, Pauses pauses) {
+    this.pauses = pauses;
     this.updater = updater;
   }
 
@@ -52,6 +58,7 @@ public final class UpdateRoutes implements RouteGroup {
   private final class Upload {
     private final Call call;
     private final Map<Name, Integer> serials = new HashMap<>();
+    private long heardAt = pauses.beforeArrival();
     private long applied;
     private int faultLine;
     private int lastGoodLine;
@@ -141,6 +148,7 @@ public final class UpdateRoutes implements RouteGroup {
       if (!batch.isEmpty()) {
         // Lines may have waited here since before their token was revoked, or their client left.
         faultLine = batchLines.getFirst();
+        readPastPauses();
         var _ = call.grant();
         call.requireClient();
         saving = updater.apply(batch);
@@ -149,6 +157,14 @@ public final class UpdateRoutes implements RouteGroup {
         batchHeld = 0;
         batch = new ArrayList<>();
         batchLines = new ArrayList<>();
+      }
+    }
+
+    /** The close of a client that gave up in a pause waits behind all that it had sent. */
+    private void readPastPauses() {
+      while (pauses.anySince(heardAt)) {
+        heardAt = pauses.now();
+        call.readAhead(IN_FLIGHT_BYTES);
       }
     }
 

@@ -25,7 +25,7 @@ import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.time.Clock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -46,6 +46,11 @@ final class ExchangeRig {
   static final TSIG KEY = key("ops.");
 
   long now;
+  boolean wasPaused;
+
+  /** Null for the real time. */
+  Instant wallTime;
+
   final Scheduler scheduler = new Scheduler();
   final Scheduler.Host loop = scheduler.newHost();
   final LocalReplica replica =
@@ -78,7 +83,8 @@ final class ExchangeRig {
           transfers,
           Notifications.NONE,
           loop,
-          Clock.systemUTC(),
+          () -> this.wallTime == null ? Instant.now() : this.wallTime,
+          () -> this.wasPaused,
           new Random(1));
 
   /** Collects replies. */

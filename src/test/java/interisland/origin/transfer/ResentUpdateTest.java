@@ -176,6 +176,23 @@ class ResentUpdateTest {
   }
 
   @Test
+  void afterAPauseOnlyAFreshlySignedUpdateIsApplied() throws IOException {
+    byte[] acknowledged = moveTo(1);
+    byte[] abandoned = moveTo(2);
+    send(acknowledged, udp());
+    rig.wasPaused = true;
+    rig.wallTime = new Message(abandoned).getTSIG().getTimeSigned().plusSeconds(5);
+    assertThat(send(abandoned, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(acknowledged, udp())).isEqualTo(Rcode.NOERROR);
+    assertThat(printer()).containsExactly(address(1));
+
+    byte[] fresh = moveTo(3);
+    rig.wallTime = new Message(fresh).getTSIG().getTimeSigned();
+    assertThat(send(fresh, udp())).isEqualTo(Rcode.NOERROR);
+    assertThat(printer()).containsExactly(address(3));
+  }
+
+  @Test
   void receiptsOutlastTheirSignaturesAndThenGo(@TempDir Path folder) throws IOException {
     send(moveTo(1), udp());
     rig.replica.restart(folder);

@@ -89,6 +89,7 @@ final class SocketIsland implements AutoCloseable {
               Notifications.NONE,
               loop,
               Clock.systemUTC(),
+              () -> false,
               new Random(1));
       TicketIssuer desk =
           (requester, _, _, _) -> {

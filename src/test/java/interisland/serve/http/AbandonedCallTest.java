@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes whose client had given up before the node read them. */
 class AbandonedCallTest {
@@ -22,6 +24,12 @@ class AbandonedCallTest {
 
   @TempDir Path folder;
   private final AtomicBoolean carriedOut = new AtomicBoolean();
+
+  private static byte[] request(String path, String body, int missing) {
+    return "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(path, LiveIsland.TOKEN, body.length() + missing, body)
+        .getBytes(UTF_8);
+  }
 
   /** The request and its end wait in the backlog, as at a paused node. */
   private String abandon(String path, String body, int missing) throws IOException {
@@ -40,10 +48,7 @@ class AbandonedCallTest {
     try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
         var port = ApiServer.listen(new InetSocketAddress(local, 0));
         Socket client = new Socket(local, port.socket().getLocalPort())) {
-      String request =
-          "POST %s HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-              .formatted(path, LiveIsland.TOKEN, body.length() + missing, body);
-      client.getOutputStream().write(request.getBytes(UTF_8));
+      client.getOutputStream().write(request(path, body, missing));
       client.shutdownOutput();
       try (var _ =
           new ApiServer(
@@ -68,6 +73,24 @@ class AbandonedCallTest {
   @Test
   void updatesAreNotApplied() throws IOException {
     assertThat(abandon(UpdateRoutes.PATH, LINES, 0)).contains("\"applied\":0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 12000"})
+  void severalBatchesThatWaitedOutAPauseAreAppliedOnlyIfTheirClientStillWaits(
+      boolean closed, int applied) throws IOException {
+    String body = LINES.repeat(30);
+    try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+        Socket client =
+            new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort())) {
+      island.wakeFromPause();
+      client.getOutputStream().write(request(UpdateRoutes.PATH, body, closed ? 1 : 0));
+      if (closed) {
+        client.shutdownOutput();
+      }
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .contains("\"applied\":" + applied);
+    }
   }
 
   @Test

@@ -6,6 +6,8 @@ import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
+import interisland.base.time.Pauses;
+import interisland.base.time.Scheduler;
 import interisland.base.time.SystemClock;
 import interisland.base.time.ThreadLoop;
 import interisland.cluster.log.ReplicatedLog;
@@ -72,6 +74,8 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
 
   private final ThreadLoop loop = new ThreadLoop("state");
   private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
+  private final Scheduler time = new Scheduler();
+  private final Scheduler.Host ticks = time.newHost();
   private final IslandState state;
   private final StoredLedger ledger;
   private final RocksDisk disk;
@@ -105,7 +109,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     List<Token> tokens =
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));
     access = new Access(tokens, List.of(), networks);
-    updateRoutes = new UpdateRoutes(new Updater(updates, this));
+    updateRoutes = new UpdateRoutes(new Updater(updates, this), new Pauses(ticks));
     server =
         new ApiServer(
             ApiServer.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
@@ -167,6 +171,12 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
           }
         },
         loop);
+  }
+
+  /** Makes it seem that the process has just stood still. */
+  void wakeFromPause() {
+    ticks.pause();
+    time.runFor(3000);
   }
 
   @Override
