@@ -1,9 +1,16 @@
-# A second export undoes the first one's edit
+# A second export of one version undid the first one's edit
 
-Script: `second_export_undoes_other_edit`. Found by the independent check of the fixes for loads.
+Script: `second_export_undoes_other_edit`. The rest of KL2. Found by the independent check of the fixes for loads.
 
-**How it shows.** Two operators export one version, and the first loads an edit. The second's file, with a higher serial, undoes it if both added to one record set, or if the first only deleted. It is a part of KL2.
+**How it showed.** Two operators exported one version. The second load deleted a TXT record that the first had added, or brought back a host that it had deleted.
 
-**Cause.** Both files have one base. `LaterLoads` takes any addition to the same set for a new value, and guards no deletion.
+**Cause.** The two files had one base, and [their records cannot tell](stale_export_deletes_later_loads_without_updates.md) a second export from a second edit. No deletion was guarded at all.
 
-**Still open.** The second file is the same as the first one edited again, which must load. The manual names these cases, and the script is in `checks/known`.
+**Fix.** `zone export` ends with a comment that holds a random number, and the load keeps it with the base. A file with another number, or another base, may undo no addition or deletion since its export.
+The command writes the comment, and not the gateway, since programs compare the exports that they fetch from several gateways. It is a line of its own, which 0.5.0 ignores in a move.
+
+**Tests.** `KeptUpdatesIT`: `soIsOneThatSharesAnAdditionWithTheFirst` and `aSecondExportUndoesNeitherADeletionNorAnAdditionToTheSetThatItChanges`.
+
+**Cost.** Four bytes a load. Two runs of the command now differ in their last line.
+
+**What is left.** Two copies of one export, or two exports over HTTP, are byte for byte what one file would be after two edits. A change of a TTL alone is not guarded in a zone that takes the file.

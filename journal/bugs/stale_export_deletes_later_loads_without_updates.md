@@ -19,7 +19,7 @@ That file has the same base, and keeps one of those records or has a new value f
 
 **Cost.** Such a load reads the history since its base. A file that takes back all that it has added is byte for byte a second export, so it needs a fresh export or `--force`. That is stricter than O19 and O22.
 
-**What is left.** Two exports of one version still look like one file if both made one same addition, or changed the same records, and the second has a higher serial. `soIsOneThatSharesAnAdditionWithTheFirst` is expected to fail.
+**What is left.** Two exports of one version could still look like one file, until [they got a mark](second_export_undoes_other_edit.md).
 A zone without updates takes any file without a base, as O22 and O23 promise, since nothing says what that file had.
 
 ## What an independent check then tried

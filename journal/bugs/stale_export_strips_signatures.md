@@ -1,9 +1,13 @@
-# A stale export strips a zone's signatures
+# A stale export stripped a zone's signatures
 
-Script: `checks/known/stale_export_strips_signatures.py`. **Open.** Found by the independent check of the last mends. It has no id in `KNOWN-BUGS.md`.
+Script: `stale_export_strips_signatures`. It has no id. Found by the independent check of the last fixes for loads.
 
-**How it shows.** A zone publishes its DNSKEY before it is signed. An export from that time is later loaded with a higher serial, and deletes every RRSIG and NSEC, as in 0.5.0.
+**How it showed.** A zone had its DNSKEY before it was signed. An export from that time was loaded after the signing, and deleted every RRSIG and NSEC.
 
-**Cause.** `LaterLoads` leaves the signer's records out, and relies on the key having come with them.
+**Cause.** A mend had left all that a signer derives out of the guard, and relied on the key having come with the signing.
 
-**To try.** Refuse a load that leaves no RRSIG, if the zone has gained some since the export.
+**Fix.** They are left out only if the load brings signatures itself.
+
+**Test.** `KeptUpdatesIT.anUnsignedExportThatHasTheKeyDoesNotStripTheSignatures`.
+
+**Cost.** To stop signing a zone, edit a fresh export or give `--force`.

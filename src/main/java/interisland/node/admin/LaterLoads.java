@@ -2,20 +2,24 @@ package interisland.node.admin;
 
 import static java.util.stream.Collectors.toSet;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.Provenance;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.file.Base;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
-/** Guards the records that were added after a file was exported, which it may never have had. */
+/** Guards what loads have added or deleted since a file was exported. */
 final class LaterLoads {
   private record RecordSet(Name owner, int type) {
     static RecordSet of(Rr record) {
@@ -36,34 +40,71 @@ final class LaterLoads {
   /** What the export had, and the zone has no longer. */
   private final Set<Rr> dropped = new HashSet<>();
 
-  private LaterLoads() {}
+  /** Whether the file comes from a signer. Any other must keep what a signer has derived. */
+  private final boolean signed;
 
-  /** Refuses a load that deletes such a record, unless its file is the one that added it. */
+  private LaterLoads(Delta load) {
+    signed = Admission.has(load.adds(), Type.RRSIG);
+  }
+
+  /** Refuses a load that undoes such a change, unless its file is the one that made it. */
   static void requireKept(
       ZoneHistory history, Zone held, Provenance made, @Nullable Base base, Delta load) {
-    if (base == null || base.equals(made.version()) || load.deletes().isEmpty()) {
+    if (base == null || base.isSameVersion(made.version())) {
+      return;
+    }
+    boolean sameFile = made.mayBeLastFile(base);
+    if (sameFile && load.deletes().isEmpty()) {
       return;
     }
     OptionalLong exported = history.sequenceOf(base);
-    LaterLoads since = new LaterLoads();
+    LaterLoads since = new LaterLoads(load);
     history.edits(exported.orElseGet(history::oldest), held.head().sequence(), since::take);
 
-    boolean sameBase = made.mayBeLastFile(base);
     // If the history does not reach back to another file's export, any record may be newer.
-    boolean unknown = exported.isEmpty() && !sameBase;
-    Set<Rr> readded = load.adds().stream().map(Rr::essence).collect(toSet());
+    boolean unknown = exported.isEmpty() && !sameFile;
     List<Rr> lost =
-        load.deletes().stream()
-            .filter(record -> !DERIVED.contains(record.type()))
-            .filter(record -> !readded.contains(record.essence()))
+        since
+            .onlyIn(load.deletes(), load.adds())
             .filter(record -> unknown || since.gained.contains(record.essence()))
             .toList();
-    if (!lost.isEmpty() && !(sameBase && since.areContinuedBy(load, lost))) {
-      throw Provenance.refusal(
-          "the file was exported at serial %s, and may never have had `%s`, which a load since then may have added"
-              .formatted(Integer.toUnsignedString(base.serial()), lost.getFirst()),
+    if (!lost.isEmpty() && !(sameFile && since.areContinuedBy(load, lost))) {
+      throw refusal(
+          base,
+          "may never have had `%s`, which a load since then may have added"
+              .formatted(lost.getFirst()),
           load);
     }
+    Optional<Rr> revived =
+        since
+            .onlyIn(load.adds(), load.deletes())
+            .filter(record -> since.dropped.contains(record.essence()))
+            .findFirst();
+    if (!sameFile && revived.isPresent()) {
+      throw refusal(
+          base,
+          "still has `%s`, which another file has deleted since".formatted(revived.get()),
+          load);
+    }
+  }
+
+  private static Refusal refusal(Base base, String cause, Delta load) {
+    return Provenance.refusal(
+        "the file was exported at serial "
+            + Integer.toUnsignedString(base.serial())
+            + ", and "
+            + cause,
+        load);
+  }
+
+  /** The records that count, and that the others lack whatever their TTL. */
+  private Stream<Rr> onlyIn(List<Rr> records, List<Rr> others) {
+    Set<Rr> shared = others.stream().map(Rr::essence).collect(toSet());
+    return records.stream().filter(record -> counts(record) && !shared.contains(record.essence()));
+  }
+
+  private boolean counts(Rr record) {
+    return !signed || !DERIVED.contains(record.type());
   }
 
   private void take(Delta change) {
@@ -72,8 +113,8 @@ final class LaterLoads {
   }
 
   /** An edit cancels its opposite, or else counts. */
-  private static void move(Rr record, Set<Rr> opposites, Set<Rr> counted) {
-    if (!DERIVED.contains(record.type()) && !opposites.remove(record)) {
+  private void move(Rr record, Set<Rr> opposites, Set<Rr> counted) {
+    if (counts(record) && !opposites.remove(record)) {
       counted.add(record);
     }
   }

@@ -27,7 +27,8 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
                 .filter(sequence -> sequence >= ledger.oldestSequence(apex))
                 .filter(
                     sequence ->
-                        version.equals(Base.of(version.serial(), ledger.headAt(apex, sequence))))
+                        version.isSameVersion(
+                            Base.of(version.serial(), ledger.headAt(apex, sequence))))
                 .findFirst());
   }
 

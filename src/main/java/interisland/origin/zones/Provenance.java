@@ -37,7 +37,7 @@ public record Provenance(
     }
     // The file that made this version had at most this serial, and is raised before its next load.
     boolean justAdded = firstSerial != null && firstSerial == version.serial();
-    if (base != null && !base.equals(version) && !justAdded && serial == version.serial()) {
+    if (base != null && !base.isSameVersion(version) && !justAdded && serial == version.serial()) {
       throw refusal(
           "the file has serial %s, which %s reached after the file was exported, so it may lack another load. If this very file was the last to be loaded, raise its serial"
               .formatted(serialOf(version), load.apex()),
@@ -47,13 +47,14 @@ public record Provenance(
 
   /** Whether the file that was loaded last has this base, as far as is known. */
   public boolean mayBeLastFile(Base base) {
-    return lastFile == null || lastFile.equals(base);
+    return lastFile == null || lastFile.mayBeSameExport(base);
   }
 
   /** Whether the base is that of a fresh export, or of the file that was loaded last. */
   private boolean isCurrent(@Nullable Base base) {
     return base != null
-        && (base.equals(version) || base.equals(lastFile == null ? lastUpdate : lastFile));
+        && (base.isSameVersion(version)
+            || base.isSameVersion(lastFile == null ? lastUpdate : lastFile));
   }
 
   /**
@@ -92,8 +93,8 @@ public record Provenance(
               + " After `interisland zone set %1$s --no-updates`, a file that undoes no update needs none")
           .formatted(load.apex(), serialOf(update), Base.MARK);
     }
-    if (!version.equals(update)
-        && (base.equals(update) || Serials.isNewer(base.serial(), update.serial()))) {
+    if (!version.isSameVersion(update)
+        && (base.isSameVersion(update) || Serials.isNewer(base.serial(), update.serial()))) {
       return "the file's base is from serial %s, but another file has since brought %s to serial %s"
           .formatted(serialOf(base), load.apex(), serialOf(version));
     }

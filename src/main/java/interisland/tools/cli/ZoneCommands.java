@@ -14,8 +14,10 @@ import interisland.zone.file.ZoneText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -234,6 +236,7 @@ final class ZoneCommands {
     @Override
     public Integer call() throws IOException {
       target.print(Order.path("/v1/admin/zones/export", "zone", zone));
+      System.out.println(Base.COPY_MARK + HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
       return 0;
     }
   }

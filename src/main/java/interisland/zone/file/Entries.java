@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +29,8 @@ final class Entries {
   /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
   private static final Pattern MARK =
       Pattern.compile(
-          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*))", Pattern.CASE_INSENSITIVE);
+          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*)|copy\\s+(\\p{XDigit}{8}))",
+          Pattern.CASE_INSENSITIVE);
 
   private static final int MAX_MARK_BYTES = 200;
 
@@ -44,6 +46,7 @@ final class Entries {
   private boolean indented;
   private boolean markedHidden;
   private final List<Base> bases = new ArrayList<>();
+  private int copy;
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -95,7 +98,7 @@ final class Entries {
 
   /** The different bases that the comments so far have named. It stops at two. */
   List<Base> bases() {
-    return bases;
+    return bases.stream().map(base -> new Base(base.serial(), base.chain(), copy)).toList();
   }
 
   private void readComment() throws IOException {
@@ -120,6 +123,10 @@ final class Entries {
   private void takeMark(Matcher mark) throws IOException {
     if (mark.group(1) != null) {
       markedHidden = true;
+      return;
+    }
+    if (mark.group(3) != null) {
+      copy = HexFormat.fromHexDigits(mark.group(3));
       return;
     }
     try {

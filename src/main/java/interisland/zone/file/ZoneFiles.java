@@ -241,7 +241,7 @@ public final class ZoneFiles {
 
     @Override
     public void base(Base named, String file) {
-      if (base != null && !base.equals(named)) {
+      if (base != null && !base.isSameVersion(named)) {
         throw Refusal.invalid(
             "%s: the comments name two bases, %s and %s, so the text may mix two exports; delete the one that is not true of all of it"
                 .formatted(file, base, named));

@@ -2,7 +2,6 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import interisland.zone.file.Base;
@@ -251,7 +250,6 @@ class KeptUpdatesIT {
   }
 
   @Test
-  @KnownBug("KL2")
   void soIsOneThatSharesAnAdditionWithTheFirst() throws Exception {
     try (Drill drill = Drill.alone("shared-addition", 1)) {
       RunningLab lab = drill.lab();
@@ -261,7 +259,49 @@ class KeptUpdatesIT {
       String other = lab.command("zone", "export", "farm.earth.").ok() + pump;
       lab.command("zone", "load", edited(drill, export, 2, "alpha")).ok();
       var _ = lab.command("zone", "load", edited(drill, other, 3, "beta"));
-      assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).as("KL2").isEqualTo("ok");
+      assertThat(drill.outcome("earth-1", "alpha.farm.earth.")).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void aSecondExportUndoesNeitherADeletionNorAnAdditionToTheSetThatItChanges() throws Exception {
+    try (Drill drill = Drill.alone("same-set", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, BARN)).ok();
+      String first = lab.command("zone", "export", "farm.earth.").ok();
+      String second = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, first.replaceFirst("barn.*", ""), 2, "alpha")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, second, 9, "alpha")).err())
+          .contains("barn.farm.earth.", "another file has deleted");
+
+      // The file that deleted a host may bring it back.
+      lab.command("zone", "load", edited(drill, first + "farm.earth. 60 TXT one\n", 3, "alpha"))
+          .ok();
+      assertThat(
+              lab.command(
+                      "zone",
+                      "load",
+                      edited(drill, second + "farm.earth. 60 TXT two\n", 9, "alpha"))
+                  .err())
+          .contains("one", "may never have had");
+    }
+  }
+
+  @Test
+  void anUnsignedExportThatHasTheKeyDoesNotStripTheSignatures() throws Exception {
+    try (Drill drill = Drill.alone("stripped", 1)) {
+      RunningLab lab = drill.lab();
+      String bits = "A".repeat(86) + "==";
+      lab.command("zone", "add", farm(drill, 1, "@ DNSKEY 257 3 13 " + bits, "www A 10.0.0.9"))
+          .ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      String signature =
+          "www.farm.earth. 60 RRSIG A 13 3 60 20600101000000 20200101000000 1 farm.earth. "
+              + bits
+              + "\n";
+      lab.command("zone", "load", edited(drill, export + signature, 2, "www")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, export, 3, "beta")).err())
+          .contains("RRSIG", "may never have had");
     }
   }
 
