@@ -13,3 +13,5 @@ Script: `override_at_signed_apex_breaks_whole_zone`. Found by an independent che
 **Cost.** Those two types can miss at an overridden apex that is not held.
 
 **What is left.** A name that exists only because an override lies below it has no proof of that, since a gateway signs nothing.
+
+The independent check of the clients found the same at an unsigned child of a signed zone, as `override_at_unsigned_apex_breaks_whole_zone`. The rule for DS covers it.

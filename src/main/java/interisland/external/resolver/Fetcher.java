@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -292,7 +293,9 @@ final class Fetcher {
     return inquiry(name, window)
         .run(
             earlier.parts,
-            lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
+            entry.isSound()
+                ? lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types()))
+                : Set.of())
         .handleAsync(
             (finding, failure) -> {
               Entry now = zone.entry(name);
@@ -549,7 +552,10 @@ final class Fetcher {
       }
       return stored.handleAsync(
           (_, failure) -> {
-            confirmed = failure == null && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE);
+            confirmed =
+                failure == null
+                    && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE)
+                    && !renewal.unconfirmed().contains(Type.A);
             if (failure == null && renewal.isWhollyApart()) {
               confirmations.remove(name);
             } else if (failure == null

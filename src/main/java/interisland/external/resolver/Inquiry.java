@@ -2,6 +2,8 @@ package interisland.external.resolver;
 
 import static interisland.external.xfr.DnsClient.unsound;
 
+import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.DnsClient;
@@ -10,6 +12,7 @@ import interisland.external.xfr.Server;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,19 +86,26 @@ record Inquiry(
     }
   }
 
-  /** One reply. */
-  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, boolean hasSoa) {
+  /** One reply, with the SOA of its denial. */
+  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, @Nullable Rr soa) {
     boolean isAlias() {
       return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
     }
   }
 
   /**
-   * Asks for each type that has no earlier reply. Those left out count as failed. Fails if the
-   * reply for A does.
+   * Asks for each type that has no earlier reply. Those left out count as failed. Fails if A gets
+   * no reply, or if A and CNAME both get an error.
    */
   CompletableFuture<Finding> run(Map<Integer, Part> earlier, Set<Integer> leftOut) {
-    return ask(Type.A, earlier)
+    CompletableFuture<Part> address = ask(Type.A, earlier);
+    return address
+        .exceptionallyComposeAsync(
+            failure ->
+                Failures.cause(failure) instanceof Refusal
+                    ? ask(Type.CNAME).exceptionallyCompose(_ -> address)
+                    : address,
+            window.loop)
         .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
@@ -109,7 +119,7 @@ record Inquiry(
                 parts.put(
                     type,
                     type == Type.A
-                        ? CompletableFuture.completedFuture(first)
+                        ? address
                         : leftOut.contains(type)
                             ? CompletableFuture.failedFuture(
                                 unsound("it has given no sound reply yet"))
@@ -138,6 +148,9 @@ record Inquiry(
         continue;
       }
       Part part = entry.getValue().resultNow();
+      if (held && part.soa != null && Delegations.isResolvers(part.soa)) {
+        throw unsound("it asks a gateway for this name, so it only repeats what is held");
+      }
       int size =
           part.records.stream()
               .mapToInt(record -> record.data().length + RECORD_OVERHEAD_BYTES)
@@ -155,9 +168,12 @@ record Inquiry(
         bytes += size;
         stale |= part.stale;
         denied &= part.absent;
-        witnessed |= part.hasSoa;
+        witnessed |= part.soa != null;
         ttlS = Math.min(ttlS, part.ttlS);
       }
+    }
+    if (!held && records.isEmpty() && failures.containsKey(Type.A)) {
+      throw unsound(failures.get(Type.A));
     }
     witnessed &= failures.isEmpty();
     if (failures.isEmpty() || stale || failures.containsValue(DISAGREE)) {
@@ -239,7 +255,7 @@ record Inquiry(
       if (record instanceof SOARecord soa) {
         checkDenial(absent, type, Rr.of(soa));
         return new Part(
-            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, true);
+            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, Rr.of(soa));
       }
       refers |= record.getType() == Type.NS;
     }
@@ -248,7 +264,7 @@ record Inquiry(
     }
     checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
-    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, false);
+    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null);
   }
 
   /** An overridden name exists, so an override denies only types. */
@@ -272,7 +288,7 @@ record Inquiry(
         ttlS = Math.min(ttlS, record.getTTL());
       }
     }
-    return new Part(false, List.copyOf(records), ttlS, isStale(reply), false);
+    return new Part(false, List.copyOf(records), ttlS, isStale(reply), null);
   }
 
   /** Whether the resolver answered from its cache because it could not do better (RFC 8767). */

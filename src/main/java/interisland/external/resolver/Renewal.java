@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * A held name's verdict after another look. Each type is judged by its own reply: one that failed
@@ -73,6 +74,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     if (!known.isEmpty()) {
       lacking.addAll(types);
       lacking.removeAll(known);
+      lacking.remove(Type.A); // every look begins with it
     }
     return lacking;
   }

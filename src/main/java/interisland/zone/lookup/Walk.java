@@ -459,6 +459,11 @@ final class Walk {
     if (parent == null) {
       return zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
+    if (zone != null
+        && Delegations.isResolvers(parent)
+        && LocalZones.covers(parent.apex(), link.toName())) {
+      return zone; // no resolver is asked about a private name
+    }
     Kind kind = find(parent, link);
     if (kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)) {
       return parent;

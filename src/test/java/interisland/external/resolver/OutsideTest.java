@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -1333,5 +1334,73 @@ class OutsideTest {
     dialer.deadHost = "192.0.2.54";
     fetch(mars, "other.earth.");
     assertThat(mars.records("other.earth.")).containsExactly("other.earth. 30 IN A 10.0.0.2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theGatewaysOwnAnswerConfirmsNothing(boolean lackedTypes) {
+    if (lackedTypes) {
+      broken.addAll(List.of("other.earth.MX", "other.earth.AAAA"));
+    }
+    fetch(mars, "other.earth.");
+    broken.clear();
+    Rr ours = Objects.requireNonNull(earth.zone("earth").soa());
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.addRecord(ours.toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.lookUp("other.earth.").stale()).isTrue();
+  }
+
+  @Test
+  void aFailingAddressHoldsBackNoAliasAndNoOtherType() {
+    fetch(mars, "www.earth.");
+    publish(
+        "www.earth. 5 IN MX 9 mail.test.",
+        "six.earth. 5 IN AAAA fd00::1",
+        "alias.earth. 5 IN CNAME www.earth.");
+    broken.addAll(List.of("www.earth.A", "six.earth.A", "alias.earth.A"));
+    fetch(mars, "six.earth.", "alias.earth.");
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(status("six.earth.", Type.AAAA)).isEqualTo(Status.OK);
+    assertThat(status("six.earth.", Type.A)).isEqualTo(Status.UNKNOWN_TYPE);
+    assertThat(answer("alias.earth.", Type.MX).records())
+        .last()
+        .asString()
+        .endsWith("60 IN MX 9 mail.test.");
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 30 IN A 10.0.0.1");
+  }
+
+  @Test
+  void theDsSetOfAPrivateZoneIsNotAskedOfTheResolver() {
+    open(Name.ROOT, 100);
+    earth.create("corp.internal.");
+    assertThat(
+            Lookup.answer(
+                    earth.zones.snapshot(), Name.of("corp.internal."), Type.DS, world.clock.now())
+                .status())
+        .isEqualTo(Status.NODATA);
+  }
+
+  @Test
+  @KnownBug("echo-without-a-denial")
+  void theGatewaysOwnAnswerConfirmsNoAlias() {
+    publish("alias.earth. 5 IN CNAME www.earth.", "www.earth. 5 IN A 10.0.0.1");
+    fetch(earth, "alias.earth.");
+    Name alias = Name.of("alias.earth.");
+    dialer.script =
+        request ->
+            List.of(
+                Name.of(request.getQuestion().getName()).equals(alias)
+                    ? ScriptedDialer.reply(
+                        request, Rcode.NOERROR, earth.lookUp("alias.earth.").records())
+                    : resolve(request));
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(earth.lookUp("alias.earth.").stale()).as("echo-without-a-denial").isTrue();
   }
 }
