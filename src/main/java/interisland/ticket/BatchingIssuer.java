@@ -206,7 +206,7 @@ public final class BatchingIssuer implements TicketIssuer {
     private final List<Pending> ids = new ArrayList<>();
 
     /** A store that has gone back to its checkpoint may lack answers that were shown. */
-    private final boolean rebuilding = views.latest().position() > replica.position();
+    private final boolean rebuilding = views.latest().position() > replica.peekPosition();
 
     private final Terms terms = tickets.terms();
     private final boolean current = tickets.hasUsedOwnSecret();

@@ -397,6 +397,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   @Override
+  public long peekPosition() {
+    return position;
+  }
+
+  @Override
   public long position() {
     requireOwner.run();
     return position;

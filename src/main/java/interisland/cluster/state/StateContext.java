@@ -24,6 +24,9 @@ public interface StateContext {
   /** The log entry being applied, or last applied. */
   long position();
 
+  /** As {@link #position}, for any thread. */
+  long peekPosition();
+
   /** The mission time of the command being applied: the only time that a command may use. */
   long time();
 
