@@ -1,0 +1,1 @@
+../known/reports_rig.py
