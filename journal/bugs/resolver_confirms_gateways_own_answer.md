@@ -7,10 +7,11 @@ Script: `resolver_confirms_gateways_own_answer`. Found by the independent check 
 **Cause.** Only overrides were recognised in a resolver's replies.
 
 **Fix.** A denial with the made-up SOA of a resolver's zone shows that a gateway answered, so the whole look fails and the name ages. A failing name's looks leave no type out, or the next would miss that sign.
+That alone passed with BIND and failed with Unbound, where the name had been taken with A alone, so the gateway denied nothing. `EchoWatch` therefore asks for CNAME on the side after each look that lacks a type or a denial, and a gateway's denial of that marks the name stale.
 
 **Test.** `OutsideTest.theGatewaysOwnAnswerConfirmsNothing`, seen to fail without the fix.
 
-**Cost.** Names also age if the resolver gets them from another federation's gateway.
+**Cost.** One more query for each such look. Names also age if the resolver gets them from another federation's gateway.
 
-**What is left.** A look with no denial carries no such sign: that of an alias, or of a name that has every fetched type, as with `--types A`.
+**What is left.** Nothing is denied at an alias, so its echo carries no such sign.
 `OutsideTest.theGatewaysOwnAnswerConfirmsNoAlias` is expected to fail, as `echo-without-a-denial`.

@@ -14,6 +14,7 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Failover;
 import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
+import interisland.zone.Admission;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.time.Duration;
@@ -66,6 +67,7 @@ final class Fetcher {
 
   private final LookQueues queues;
   private final LackingTypes lacking;
+  private final EchoWatch echoes;
   private final Function<Name, Optional<Fetcher>> fetchers;
 
   /** The held names whose next look an alias awaits. Each future gives whether it was confirmed. */
@@ -124,6 +126,9 @@ final class Fetcher {
             replica.loop(),
             (name, type) -> inquiry(name, queues.window(Queue.FAILING)).ask(type),
             name -> schedule(name, replica.clock().now()));
+    echoes =
+        new EchoWatch(
+            replica.loop(), name -> inquiry(name, queues.window(Queue.FAILING)).ask(Type.CNAME));
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
@@ -213,6 +218,7 @@ final class Fetcher {
     partlyAnswered.remove(name);
     queues.remove(name);
     lacking.forget(name);
+    echoes.forget(name);
     awaited.remove(name);
     confirmations.remove(name);
     streaks.remove(name);
@@ -222,6 +228,7 @@ final class Fetcher {
     closed = true;
     queues.close();
     lacking.close();
+    echoes.close();
   }
 
   /**
@@ -307,6 +314,12 @@ final class Fetcher {
                   new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
+              }
+              if (look.held != null
+                  && !finding.witnessed()
+                  && !Admission.has(finding.verdict().records(), Type.CNAME)
+                  && echoes.check(name)) {
+                return look.outdate();
               }
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
@@ -487,7 +500,7 @@ final class Fetcher {
       return confirmNothing();
     }
 
-    /** Keeps a held name that the resolver contradicts, and has it marked stale. */
+    /** Keeps a held name that the resolver contradicts or only echoes, and has it marked stale. */
     CompletableFuture<Agenda.Next> outdate() {
       endTrouble();
       return store(

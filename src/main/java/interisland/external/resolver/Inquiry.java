@@ -88,6 +88,10 @@ record Inquiry(
 
   /** One reply, with the SOA of its denial. */
   record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, @Nullable Rr soa) {
+    boolean isGateways() {
+      return soa != null && Delegations.isResolvers(soa);
+    }
+
     boolean isAlias() {
       return !records.isEmpty() && records.getFirst().type() == Type.CNAME;
     }
@@ -148,7 +152,7 @@ record Inquiry(
         continue;
       }
       Part part = entry.getValue().resultNow();
-      if (held && part.soa != null && Delegations.isResolvers(part.soa)) {
+      if (held && part.isGateways()) {
         throw unsound("it asks a gateway for this name, so it only repeats what is held");
       }
       int size =

@@ -1337,13 +1337,15 @@ class OutsideTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theGatewaysOwnAnswerConfirmsNothing(boolean lackedTypes) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void theGatewaysOwnAnswerConfirmsNothing(boolean lackedTypes, boolean stillLacksThem) {
     if (lackedTypes) {
       broken.addAll(List.of("other.earth.MX", "other.earth.AAAA"));
     }
     fetch(mars, "other.earth.");
-    broken.clear();
+    if (!stillLacksThem) {
+      broken.clear();
+    }
     Rr ours = Objects.requireNonNull(earth.zone("earth").soa());
     dialer.script =
         request -> {
