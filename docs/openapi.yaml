@@ -839,7 +839,7 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: drop, in: query, schema: {type: boolean}, description: "Remove the zone too."}
       responses:
-        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        "200": {description: "Done. `raised_to` is the zone's new serial, if it had to pass a restore's ceiling.", content: {application/json: {schema: {type: object, properties: {changed: {type: boolean}, raised_to: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/secondaries:
     get:
@@ -1124,6 +1124,14 @@ paths:
         - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/rounds:
+    get:
+      summary: Learn whether a backup was made void while it was taken
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "A backup is void once `settled` has passed the `last` from before it began.", content: {application/json: {schema: {type: object, properties: {last: {type: integer}, settled: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup:
     get:

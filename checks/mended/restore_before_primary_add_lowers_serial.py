@@ -5,6 +5,7 @@ Fault: `primary add` never returns. After `resume` the first zone is served at a
 Right: the order returns, and both zones miss until their primary's copy is in. The second needs
 `rewind` for that.
 Run from the root of a checkout. Exits 1 while the fault is there."""
+import shutil
 import time
 
 import rig
@@ -33,12 +34,17 @@ for zone, serial in SERIALS.items():
 primary = rig.named(PRIMARY, config)
 assert rig.wait(lambda: rig.serial(PRIMARY, "low.earth.") == 9)
 follow()
+# The alarm asks for this step, as the first zone's serial is above its ceiling.
+assert rig.wait(lambda: "--supersede --serial high.earth.=2027010500" in rig.order("status"))
+rig.order("backup later.backup --supersede --serial high.earth.=2027010500")
+follow()
 assert rig.wait(lambda: shown() == SERIALS), shown()
 
 for process in (node, primary):
     process.kill()
     process.wait()
-rig.must(f"{rig.II} restore earth.backup earth/earth-1.toml --replace")
+shutil.rmtree("earth/data")
+rig.must(f"{rig.II} restore earth.backup earth/earth-1.toml")
 rig.bg(f"{rig.II} node earth/earth-1.toml", "earth.log")
 assert rig.wait(lambda: "These suffixes wait" in rig.order("resume"))
 replies = follow()

@@ -7,6 +7,7 @@ import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateModule;
 import interisland.dns.Serials;
 import interisland.origin.serial.Rewind;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.simulation.ZoneModel.Version;
 import interisland.zone.Zone;
 import java.util.HashMap;
@@ -19,7 +20,8 @@ import java.util.TreeMap;
 /**
  * Judges one island's replicas by their serials after each log entry (P2). One is barred only if a
  * new epoch has brought a serial older than the last shown, and is then shown only on an order. A
- * restored island must remember all that it had shown by its backup.
+ * restored island must remember all that it had shown by its backup, and shows no replica until its
+ * operator has spoken.
  */
 final class Bars {
   /** A place in the island's logs. */
@@ -59,6 +61,7 @@ final class Bars {
   /** Watches the process that is starting on a machine. */
   void watch(Machine machine) {
     IslandState state = machine.gateway().island().state();
+    OwnSuffixes suffixes = machine.gateway().island().suffixes();
     state.add(
         // The product's own subject comes first, and takes these commands.
         new StateModule<Rewind>() {
@@ -84,7 +87,7 @@ final class Bars {
 
           @Override
           public void finishEntry() {
-            referee.guard(() -> judge(state));
+            referee.guard(() -> judge(state, suffixes));
           }
         });
   }
@@ -100,7 +103,7 @@ final class Bars {
   }
 
   /** Nodes that lag or replay repeat the island's past, so each log entry is judged only once. */
-  private void judge(IslandState state) {
+  private void judge(IslandState state, OwnSuffixes suffixes) {
     Place now = new Place(state.epoch(), state.position());
     if (now.compareTo(judged) <= 0) {
       return;
@@ -110,7 +113,13 @@ final class Bars {
     for (Zone zone : state.zones().snapshot().all()) {
       ZoneModel modelled = model.has(zone.apex()) ? model.zone(zone.apex()) : null;
       if (modelled != null && zone.soa() != null && !modelled.origin.equals(site.name())) {
-        rewound |= judge(zone, requireNonNull(modelled.withSerial(Serials.of(zone.soa()))));
+        Version held = requireNonNull(modelled.withSerial(Serials.of(zone.soa())));
+        boolean waits = suffixes.barsReplicasOf(modelled.origin);
+        referee.require(
+            !waits || zone.info().withheld(),
+            Invariant.P2_NEVER_OLDER,
+            () -> site.name() + " shows " + held + " before `resume` or `serve-stale`");
+        rewound |= judge(zone, held, waits);
       }
     }
     rewinds -= rewound ? 1 : 0;
@@ -120,13 +129,15 @@ final class Bars {
   }
 
   /** Returns whether it took a rewind to show this. */
-  private boolean judge(Zone zone, Version held) {
+  private boolean judge(Zone zone, Version held, boolean waits) {
     Shown last = lastShown.get(held.zone);
     boolean older = last != null && goesBack(last.version, held);
     if (zone.info().barred()) {
-      barred.add(held.zone);
+      if (older) {
+        barred.add(held.zone);
+      }
       referee.require(
-          older,
+          older || waits,
           Invariant.NO_FALSE_ALARM,
           () -> site.name() + " bars " + held + " after showing " + last);
       return false;

@@ -10,7 +10,9 @@ import interisland.base.health.Refusal;
 import interisland.cluster.state.Command;
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
@@ -26,10 +28,12 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
+import interisland.replication.partial.wire.PartialCommand;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -280,7 +284,8 @@ class CeilingsTest {
     add(SHOP, 5);
     Path backup = backUp();
     order(new UpstreamCommand.Follow(PRIMARY));
-    advance(5, 2_027_010_500);
+    advance(5, 6);
+    advance(6, 2_027_010_500);
 
     earth.restoreClosed(backup, earth.machines(), 0, Map.of());
     world.run(5000);
@@ -291,6 +296,88 @@ class CeilingsTest {
 
     advance(serial(SHOP), 2_027_010_500);
     assertThat(isReused(SHOP)).as("it was followed across the restore").isTrue();
+  }
+
+  @Test
+  void aZoneThatItsPrimaryTookAboveItsCeilingIsNumberedOnlyOnTheOperatorsWord() {
+    follow(zone(SHOP, 5));
+    advance(5, 2_027_010_500);
+    earth.restoreClosed(backUp(), earth.machines(), 0, Map.of());
+    world.run(5000);
+    var _ = supersede();
+
+    assertThatThrownBy(() -> order(new UpstreamCommand.Unfollow(SHOP, false)))
+        .hasMessageContaining("no primary has confirmed");
+
+    order(new UpstreamCommand.Rewind(List.of(new ZonePattern(SHOP))));
+    order(new UpstreamCommand.Unfollow(SHOP, false));
+    assertThat(serial(SHOP)).isEqualTo(2_027_010_500);
+  }
+
+  @Test
+  void norIsItDroppedAndAddedFromAFile() {
+    follow(zone(SHOP, 5));
+    advance(5, 2_027_010_500);
+    restore(backUp());
+    order(new UpstreamCommand.Unfollow(SHOP, true));
+    var _ = supersede();
+
+    assertThatThrownBy(() -> add(SHOP, 2_027_010_500)).hasMessageContaining("--keep-serial");
+  }
+
+  @Test
+  void aNumberedZoneFollowsAPrimaryOnlyUnderItsCeiling() {
+    add(SHOP, 5);
+    var _ = backUp();
+    order(new UpstreamCommand.Follow(PRIMARY));
+
+    assertThatThrownBy(() -> advance(5, 2_027_010_500)).hasMessageContaining("above its ceiling");
+
+    var _ = supersede(new Jump(SHOP, 2_027_010_500));
+    advance(5, 2_027_010_500);
+    advance(2_027_010_500, -1_000_000_000);
+    assertThat(serial(SHOP)).as("later jumps are followed").isEqualTo(-1_000_000_000);
+  }
+
+  @Test
+  void soDoesOneThatWasRemovedFirst() {
+    add(SHOP, 5);
+    var _ = backUp();
+    order(new OwnZoneCommand.Remove(SHOP));
+
+    assertThatThrownBy(() -> follow(zone(SHOP, 2_027_010_500)))
+        .hasMessageContaining("above its ceiling");
+  }
+
+  @Test
+  void overridesThatAreBegunAgainStayUnderTheCeilingOfALaterBackup() {
+    Rr record = RecordText.parse("time.earth. 60 A 10.0.0.1");
+    var override = new PartialCommand.SetOverride(record.owner(), List.of(record));
+    Path first = backUp();
+    order(override);
+    Path second = backUp();
+    world.skip(World.DAY);
+    restore(first);
+    order(override);
+    int shown = serial(Overrides.APEX);
+
+    restore(second);
+
+    assertThat(Serials.isNewer(serial(Overrides.APEX), shown)).isTrue();
+  }
+
+  @Test
+  void aResetUnderAFastClockHandsOnNoDateInTheFuture() {
+    earth.machines().forEach(machine -> machine.clockErrorMs = 400 * World.DAY);
+    world.run(60_000);
+    var _ = supersede();
+    earth.machines().forEach(machine -> machine.clockErrorMs = 0);
+    world.run(60_000);
+    assertThat(update(1).refusal()).isNull();
+
+    var island = gateway().island();
+    assertThat(new OwnSerials(island.state(), island.ledger()).handOver(EARTH).at())
+        .isLessThanOrEqualTo(world.now());
   }
 
   private void advance(int from, int to) {

@@ -17,6 +17,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.model.FeedCommand;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
@@ -290,6 +292,43 @@ class LocalZoneTest {
     world.site("shop").resume();
 
     assertThat(ask("shop", LAN)).matches("again at [1-9][0-9]+");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aReplicaThatAForgottenOneMayHaveCoveredMissesUntilTheOperatorSpeaks(
+      boolean whole, boolean resume) {
+    if (whole) {
+      order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));
+    }
+    assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
+    Path backup;
+    try (var pinned = world.await(machine("shop").gateway().cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    addLocal("shop", LAN, "mine");
+    var _ = world.site("shop").restoreClosed(backup, List.of(machine("shop")), 0, Map.of());
+    world.run(120_000);
+
+    assertThat(ask("shop", LAN)).isEqualTo("MISS");
+    assertThat(alarms()).doesNotContain("older-serial");
+
+    order("shop", resume ? Resume.ALL : new FeedCommand.ServeStale("hq"));
+    assertThat(ask("shop", LAN)).isEqualTo("hq at 1");
+  }
+
+  @Test
+  void aBuiltInZoneGoesOnFromTheSerialOfOneThatWasRemoved() {
+    give("hub", "hub.", "in-addr.arpa.");
+    addLocal("shop", zone(REVERSE, "mine", 5000));
+    order("shop", new OwnZoneCommand.Remove(REVERSE));
+    machine("shop").kill();
+    machine("shop").start();
+    world.run(5000);
+
+    Answer answer = lookUp("shop", new Question(REVERSE, Type.SOA, false));
+    assertThat(answer.zones().getFirst().serial()).isEqualTo(5000);
+    assertThat(answer.records()).singleElement().asString().contains("nobody.invalid. 5000 ");
   }
 
   private void give(String island, String... suffixes) {

@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,9 +8,12 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
@@ -86,6 +90,23 @@ class TakeoverTest {
     boolean withheld = gateway().fence().latest().zones().get(SHOP).info().withheld();
     assertThat(withheld ? List.<Integer>of() : List.of(serial))
         .allMatch(shown -> Serials.isAtLeast(shown, 6));
+  }
+
+  @Test
+  void aFollowedZoneMovesOnlyOnceItIsConfirmed() {
+    copy();
+    restore(backUp(), 0);
+    Party old = requireNonNull(world.federation().party("mars"));
+    Party entry =
+        new Party("mars", old.number(), old.kind(), List.of(Name.of("mars."), SHOP), old.keys());
+
+    order(new DirectoryCommand.Introduce(new Federation(List.of(entry), List.of()), false, false));
+    world.run(20_000);
+    assertThat(gateway().island().suffixes().isOutdated(SHOP)).isFalse();
+
+    order(new UpstreamCommand.Advance(SOURCE, 5, new byte[0], world.now()));
+    world.run(20_000);
+    assertThat(gateway().island().suffixes().isOutdated(SHOP)).isTrue();
   }
 
   private void followThroughRestores(int leap) {

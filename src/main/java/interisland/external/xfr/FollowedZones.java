@@ -172,9 +172,11 @@ final class FollowedZones {
     Zone zone = get(apex);
     if (zone != null && drop) {
       serials.end(zone);
-    } else if (zone != null && zone.info().behind() && !zone.info().barred()) {
+    } else if (zone != null
+        && zone.info().behind()
+        && (!zone.info().barred() || serials.isUnbounded(apex))) {
       // A barred zone is let through: before `resume`, the order is taken to repeat a forgotten
-      // one, after which the ceiling bound the zone.
+      // one, after which the ceiling bound the zone. Above the ceiling there was no such order.
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "no primary has confirmed %s since the restore, so clients may have seen a later serial. Accept that with `interisland rewind %1$s`, or give --drop"
@@ -233,6 +235,7 @@ final class FollowedZones {
     if (old == null ? objection(built) != null : !isRewound(apex)) {
       throw overtaken();
     }
+    serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     settle(apex);
     if (old == null) {
@@ -282,6 +285,7 @@ final class FollowedZones {
 
   private int commit(Advance advance, Draft draft) {
     Name apex = advance.source().apex();
+    serials.admitFromPrimary(apex, Serials.of(draft.soa()));
     ledger.commit(draft);
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
       setInfo(advance.source(), advance.confirmedAt(), false);
@@ -290,6 +294,7 @@ final class FollowedZones {
       dropUnfinished(apex);
     } else {
       settle(apex);
+      serials.confirmed(apex);
     }
     return Serials.of(draft.soa());
   }
@@ -343,6 +348,7 @@ final class FollowedZones {
       return false;
     }
     setInfo(apex, zone.info().withWithheld(false));
+    serials.confirmed(apex);
     return true;
   }
 

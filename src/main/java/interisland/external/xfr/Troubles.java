@@ -77,7 +77,7 @@ final class Troubles {
     alarms.raise(
         group.alarm,
         group.primary,
-        "%s%s: %s. What is held ages, and after a restore is withheld; see `interisland primary list`"
+        "%s%s: %s. What is held ages, and after a restore is withheld and does not move; see `interisland primary list`"
             .formatted(
                 zones.first(),
                 zones.size() > 1 ? " (one of " + zones.size() + " zones)" : "",

@@ -95,7 +95,13 @@ public final class UpstreamRoutes implements RouteGroup {
       var _ = Call.await(headroom.makeFor(apex, Serials.of(soa)), Orders.PATIENCE);
     }
     var _ = orders.give(new UpstreamCommand.Unfollow(apex, call.flag("drop")));
-    call.json(200, Map.of("changed", true));
+    Zone kept = Call.await(orders.views().read()).zones().get(apex);
+    Rr next = kept == null ? null : kept.soa();
+    call.json(
+        200,
+        soa == null || next == null || Serials.of(next) == Serials.of(soa)
+            ? Map.of("changed", true)
+            : Map.of("changed", true, "raised_to", Integer.toUnsignedLong(Serials.of(next))));
   }
 
   private void primaries(Call call) throws IOException {

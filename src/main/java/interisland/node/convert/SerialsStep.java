@@ -10,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.FirstCeilings;
 import interisland.origin.serial.Hold;
+import interisland.origin.serial.Leaps;
 import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
 import java.util.List;
@@ -96,7 +97,7 @@ final class SerialsStep implements Step {
     if (!SerialGuard.isNumberedBy(old.island(), zone)) {
       first.reached(apex, serial, leaps - number(shown(old, LEAPT_WHILE_FOLLOWED, apex)));
     } else if (zone.info().behind() && shown(old, SIGNER_WAITS, apex) != null) {
-      first.reached(apex, serial, 1);
+      first.reached(apex, serial, Leaps.REBUILT);
       first.hold(apex, Hold.AWAITS_SIGNER);
     } else if (zone.info().behind() && shown(old, LAPSED, apex) == null) {
       first.hold(apex, Hold.FORMED_AGAIN);

@@ -78,8 +78,7 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
-    state.add(
-        new SerialGuard(state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
+    state.add(new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
     OrderHistory orders = state.add(new OrderHistory(state));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,

@@ -120,6 +120,11 @@ public record Restoration(
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */
   public Outcome found(Disk disk, Path from, Curves curves) {
+    return found(disk, from, curves, ReplacedSerials.NONE);
+  }
+
+  /** The same, with no zone beginning at or below a serial of the folders that are replaced. */
+  public Outcome found(Disk disk, Path from, Curves curves, ReplacedSerials replaced) {
     Path checkpoint = Salvage.readable(disk, from, new Salvager(island, disk, curves));
     List<Renewed> renewed = new ArrayList<>();
     List<Zone> withheld = new ArrayList<>();
@@ -138,7 +143,7 @@ public record Restoration(
               made.suffixes().pause();
               made.directory().restored();
               // The feeds list each zone in the epoch that it has by then.
-              renewed.addAll(RestoredZones.renew(made, leap, serials));
+              renewed.addAll(RestoredZones.renew(made, leap, serials, replaced));
               made.transport().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());

@@ -18,6 +18,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +47,8 @@ final class RestoredZones {
   }
 
   /** Once the epoch has begun. See {@link Restoration} for the leap and the chosen serials. */
-  static List<Renewed> renew(Island made, int leap, Map<Name, Integer> chosen) {
+  static List<Renewed> renew(
+      Island made, int leap, Map<Name, Integer> chosen, ReplacedSerials replaced) {
     IslandState state = made.state();
     Leaps leaps = new Leaps(state, made.ledger());
     OwnSerials serials = new OwnSerials(state, made.ledger());
@@ -54,11 +56,18 @@ final class RestoredZones {
         .filter(zone -> SerialGuard.isNumberedBy(state.island(), zone))
         .forEach(new LastUpdates(state.store())::reassess);
     long now = leaps.restore(leap);
+    List<Zone> byCeiling =
+        whole(state).stream()
+            .filter(zone -> leap == 0 && !chosen.containsKey(zone.apex()))
+            .filter(zone -> !made.suffixes().isOutdated(zone.apex()))
+            .toList();
+    Map<Name, Integer> stated = new HashMap<>(chosen);
+    stated.putAll(replaced.pass(byCeiling, leaps));
     List<Renewed> renewed =
         whole(state).stream()
             .map(
                 zone -> {
-                  Integer given = chosen.get(zone.apex());
+                  Integer given = stated.get(zone.apex());
                   // An outdated zone is never served, and must stay the version that a deed names.
                   boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
                   int next = frozen ? serial(zone) : leaps.renew(zone, given, now);

@@ -2,6 +2,7 @@ package interisland.node.recovery;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.IslandState;
+import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
@@ -24,13 +25,16 @@ import java.util.function.Supplier;
 public final class CeilingRoutes implements RouteGroup {
   public static final String SUPERSEDE = "/v1/admin/backup/supersede";
   public static final String SUPERSEDED = "/v1/admin/backup/superseded";
+  public static final String ROUNDS = "/v1/admin/backup/rounds";
 
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final IslandState state;
   private final Ceilings ceilings;
+  private final Views views;
 
-  CeilingRoutes(Island island) {
+  CeilingRoutes(Island island, Views views) {
+    this.views = views;
     state = island.state();
     ceilings = island.ceilings();
   }
@@ -38,6 +42,13 @@ public final class CeilingRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.post(SUPERSEDE, this::supersede, "serials").post(SUPERSEDED, this::superseded, "round");
+    router.get(ROUNDS, this::rounds);
+  }
+
+  private void rounds(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = Call.await(views.read());
+    call.json(200, read(ceilings::rounds));
   }
 
   /** Returns once the state, and so any backup of it, knows that it has a backup. */

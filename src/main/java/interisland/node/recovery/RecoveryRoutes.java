@@ -51,7 +51,7 @@ public final class RecoveryRoutes implements RouteGroup {
 
   public RecoveryRoutes(Gateway gateway) {
     this.gateway = gateway;
-    ceilings = new CeilingRoutes(gateway.island());
+    ceilings = new CeilingRoutes(gateway.island(), gateway.fence());
   }
 
   @Override

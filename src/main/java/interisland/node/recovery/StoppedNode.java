@@ -12,6 +12,7 @@ import interisland.federation.trust.Curves;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.SettingsFile;
 import interisland.node.convert.Launcher;
+import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
 import interisland.ticket.Journal;
 import java.io.IOException;
@@ -91,7 +92,8 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */
-  public Renewal restore(Path backup, Choices choices) throws IOException {
+  public Renewal restore(Path backup, Choices choices, ReplacedSerials replaced)
+      throws IOException {
     if (choices.epoch() != null) {
       FoundingNote.requireFirstTime(config, disk, choices.epoch());
     }
@@ -102,7 +104,7 @@ public final class StoppedNode implements AutoCloseable {
       if (choices.epoch() != null) {
         FoundingNote.write(config, disk, choices.epoch());
       }
-      return renew(unpacked, label.takenAt(), members, choices);
+      return renew(unpacked, label.takenAt(), members, choices, replaced);
     } finally {
       Folders.delete(unpacked);
     }
@@ -141,7 +143,8 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    return renew(salvaged.checkpoint(), salvaged.time(), List.of(self()), choices);
+    return renew(
+        salvaged.checkpoint(), salvaged.time(), List.of(self()), choices, ReplacedSerials.NONE);
   }
 
   private Member self() {
@@ -151,7 +154,8 @@ public final class StoppedNode implements AutoCloseable {
         .orElseThrow();
   }
 
-  private Renewal renew(Path checkpoint, long asOf, List<Member> voters, Choices choices) {
+  private Renewal renew(
+      Path checkpoint, long asOf, List<Member> voters, Choices choices, ReplacedSerials replaced) {
     long now =
         Restoration.awaitTime(
             config.clock(),
@@ -179,7 +183,7 @@ public final class StoppedNode implements AutoCloseable {
     long later = Math.max(epoch, choices.afterEpoch() + step);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
-    Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL);
+    Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL, replaced);
     Founding.assign(disk, config.node());
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);

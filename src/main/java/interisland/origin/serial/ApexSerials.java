@@ -49,6 +49,18 @@ final class ApexSerials {
   /** Whether the apex has left this island, so that its line may not have bound it since. */
   boolean movedAway;
 
+  /**
+   * Whether a restore found a primary's serial above the ceiling, so that nothing tells how far the
+   * lost life got. It lasts until a primary or the operator says so.
+   */
+  boolean unbounded;
+
+  /**
+   * Whether a backup may take the apex for one that the island numbers, though no zone is here or
+   * its primary has yet to give a first copy.
+   */
+  boolean numberedLast;
+
   @Nullable Restored restored;
   @Nullable Reused reused;
 

@@ -160,6 +160,17 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     return island.backups != Backups.TAKEN || lead > island.lead + AgreedTime.TOLERANCE_MS;
   }
 
+  /**
+   * How far the resets have got. A backup is void once {@code settled} has passed the {@code last}
+   * from before it began.
+   */
+  public record Rounds(long last, long settled) {}
+
+  public Rounds rounds() {
+    IslandSerials island = IslandSerials.read(state);
+    return new Rounds(island.round, island.settled);
+  }
+
   /** The members that have yet to answer a roll call. */
   public List<String> absent(long round) {
     return absent(IslandSerials.read(state), round);

@@ -42,6 +42,9 @@ final class IslandSerials {
   /** The ceilings' time at the last restore or rebuilding, if there was one. */
   @Nullable Long restoredAt;
 
+  /** The mission time of the island's founding, unless that was before format 6. */
+  @Nullable Long foundedAt;
+
   /** The number of the last roll call. */
   long round;
 
@@ -64,6 +67,7 @@ final class IslandSerials {
 
   static IslandSerials startingAt(long now) {
     IslandSerials island = new IslandSerials();
+    island.foundedAt = now;
     island.unknown = Line.through(0, Line.ROOM, now).withFloor(0);
     return island;
   }

@@ -67,9 +67,11 @@ public final class Leaps {
           }
           if (line != null && last.isPresent()) {
             long height = line.height(last.getAsInt()) + (zone == null ? 1 : 0);
+            boolean followed = zone != null && OwnSerials.isFollowed(zone);
+            record.unbounded =
+                leap == 0 && (record.unbounded || (followed && height > line.ceiling(now)));
             record.line = pass(line, Math.max(height, line.floor()), leap, unbounded, now);
-            record.sentWhole |=
-                leap > 0 || unbounded || (zone != null && OwnSerials.isFollowed(zone));
+            record.sentWhole |= leap > 0 || unbounded || followed;
           }
           record.write(store, apex);
         };
@@ -127,6 +129,19 @@ public final class Leaps {
     record.restored = new Restored(state.epoch(), new Reached(serial, zone.head().epoch()), next);
     record.write(store, zone.apex());
     return next;
+  }
+
+  /**
+   * Between the two steps: a serial well past one that a numbered zone is known to have had, or
+   * null if its ceiling covers that one.
+   */
+  public @Nullable Integer serialPast(Zone zone, int known) {
+    Line line = requireNonNull(ApexSerials.read(store, zone.apex()).line);
+    boolean covered =
+        OwnSerials.isFollowed(zone)
+            || line.floor() - line.height(serialOf(zone)) > Integer.MAX_VALUE // renew refuses
+            || Serials.isNewer(line.serial(line.floor()), known);
+    return covered ? null : known + (int) Line.ROOM;
   }
 
   private static Refusal expired(Name apex) {

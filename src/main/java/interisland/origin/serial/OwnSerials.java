@@ -132,6 +132,13 @@ public final class OwnSerials {
     ApexSerials record = ApexSerials.read(store, apex);
     OptionalInt last = lastSerial(apex, record);
     Line line = lineOfVacant(apex, record);
+    if (record.unbounded && line != null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("no primary has confirmed %s since the restore, and no ceiling bounded its serials."
+                  + " Use `zone add --keep-serial`, with a serial above the last that was served")
+              .formatted(apex));
+    }
     long leap =
         line == null || last.isEmpty()
             ? IslandSerials.read(state).unknown.floor()
@@ -225,6 +232,8 @@ public final class OwnSerials {
         Math.max(
             record.inheritedSequence, record.ending == null ? 0 : record.ending.sequence() + 1);
     record.inheritedSequence = 0;
+    record.unbounded = false;
+    record.numberedLast = false;
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;
@@ -248,7 +257,40 @@ public final class OwnSerials {
           record.line = lineOf(zone, record);
           record.hold = null;
           record.sentWhole |= again;
+          record.numberedLast = !again;
         });
+  }
+
+  /**
+   * Refuses a primary's first serials above the ceiling, if a backup may have the zone as one that
+   * the island numbers. A restore from it would pass only the ceiling.
+   */
+  public void admitFromPrimary(Name apex, int serial) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    Line line = record.numberedLast ? lineAt(apex, record) : null;
+    if (line == null) {
+      return;
+    }
+    IslandSerials island = IslandSerials.read(state);
+    int last = serialAt(apex).orElse(serial);
+    if (island.backups != IslandSerials.Backups.NONE && Serials.isNewer(serial, last)) {
+      new SerialLimit(store, apex, line, null, island, island.now(state)).admit(last, serial);
+    }
+  }
+
+  /** A primary, or the operator in its place, has said that a followed zone is current. */
+  public void confirmed(Name apex) {
+    ApexSerials record = ApexSerials.read(store, apex);
+    if (record.unbounded || record.numberedLast) {
+      record.unbounded = false;
+      record.numberedLast = false;
+      record.write(store, apex);
+    }
+  }
+
+  /** Whether nothing tells how far a primary took this zone in a life that was lost. */
+  public boolean isUnbounded(Name apex) {
+    return ApexSerials.read(store, apex).unbounded;
   }
 
   /**
@@ -317,6 +359,7 @@ public final class OwnSerials {
           // The line of an island that was formed again says nothing of its earlier life.
           record.line = record.hold == Hold.FORMED_AGAIN ? null : lineOf(zone, record);
           record.hold = null;
+          record.numberedLast |= !isFollowed(zone);
           Head head = zone.head();
           record.ending = new Ending(serialOf(zone), head.sequence(), head.digest(), head.epoch());
         });
@@ -352,10 +395,13 @@ public final class OwnSerials {
     if (line == null) {
       line = island.unknown.above(serial);
     }
-    long last = Math.max(line.height(serial), line.floor() - 1);
+    long last =
+        Math.max(line.height(serial), line.floor() - 1) + (record.unbounded ? Leaps.REBUILT : 0);
     long now = island.now(state);
+    // A reset under a fast clock leaves a date in the future, which would take room away.
+    long at = Math.min(now - island.lead, state.time());
     // A primary's serial may be above the ceiling.
-    return new Ceiling(line.serial(last), Math.max(0, line.ceiling(now) - last), now - island.lead);
+    return new Ceiling(line.serial(last), Math.max(0, line.ceiling(now) - last), at);
   }
 
   /** Whether a life that was lost may have numbered this own zone further. */
@@ -385,6 +431,7 @@ public final class OwnSerials {
         record -> {
           record.line = restoredAt == null ? line : line.withFloor(line.ceiling(restoredAt) + 1);
           record.inherited = ceiling.serial();
+          record.unbounded = false;
         });
   }
 
@@ -431,6 +478,11 @@ public final class OwnSerials {
   private boolean isOwn(Zone zone) {
     return zone.soa() != null
         && (zone.info().origin().equals(state.island()) || Overrides.areIn(zone));
+  }
+
+  /** Whether a primary has yet to confirm this own zone since a restore. */
+  public static boolean awaitsPrimary(Zone zone) {
+    return isFollowed(zone) && zone.info().behind();
   }
 
   /** Whether an own zone's serials come from a primary. */

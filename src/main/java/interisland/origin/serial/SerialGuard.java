@@ -12,6 +12,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,8 +30,25 @@ import org.jspecify.annotations.Nullable;
  * subject that changes zones. The state loop owns it.
  */
 public final class SerialGuard implements StateModule<Rewind> {
+  /** What must miss until an operator has spoken, whatever its serial. */
+  public interface Waits {
+    /** Whether an own zone, or that of the overrides, must be barred. */
+    boolean bars(Name apex);
+
+    /** It holds only while {@link #isPaused}. */
+    boolean barsReplicasOf(String origin);
+
+    boolean isPaused();
+
+    /** Rises whenever one of the others may have changed. */
+    long version();
+  }
+
+  /** The table of the replicas that are barred for {@link Waits} alone. */
+  private static final int WAITING = 7;
+
   private final StateContext replica;
-  private final Predicate<Name> barsOwn;
+  private final Waits waits;
   private final Predicate<Name> hadLocal;
   private final Consumer<Name> released;
   private final OwnSerials serials;
@@ -40,19 +58,23 @@ public final class SerialGuard implements StateModule<Rewind> {
   /** The zones as the last log entry left them. */
   private Zones before;
 
+  /** The waits as the last log entry left them. */
+  private long waitsVersion;
+
+  private boolean wasPaused;
+
   /**
-   * @param barsOwn whether an own zone, or that of the overrides, must be barred
    * @param hadLocal whether an apex has had a local zone
    * @param released hears of each barred or own zone that is shown again
    */
   public SerialGuard(
       StateContext replica,
       Ledger ledger,
-      Predicate<Name> barsOwn,
+      Waits waits,
       Predicate<Name> hadLocal,
       Consumer<Name> released) {
     this.hadLocal = hadLocal;
-    this.barsOwn = barsOwn;
+    this.waits = waits;
     this.replica = replica;
     this.released = released;
     serials = new OwnSerials(replica, ledger);
@@ -67,6 +89,7 @@ public final class SerialGuard implements StateModule<Rewind> {
           @Override
           public void replaced(Name apex) {
             noteReuse(apex);
+            setOnlyWaits(apex, false); // a copy that comes barred may be of another branch
           }
         });
   }
@@ -137,6 +160,7 @@ public final class SerialGuard implements StateModule<Rewind> {
   public void reload() {
     before = replica.zones().snapshot();
     changed = new HashSet<>();
+    noteWaits();
     holds.withheld().forEach(holds::remove);
     before.all().forEach(this::index);
     holds.show();
@@ -144,6 +168,11 @@ public final class SerialGuard implements StateModule<Rewind> {
 
   @Override
   public void finishEntry() {
+    if (waitsVersion != waits.version() && (wasPaused || waits.isPaused())) {
+      replica.zones().snapshot().all().stream()
+          .filter(this::isReplica)
+          .forEach(zone -> changed.add(zone.apex()));
+    }
     changed.stream()
         .filter(apex -> holds.holdOf(apex) == Hold.AWAITS_SIGNER)
         .sorted()
@@ -169,6 +198,28 @@ public final class SerialGuard implements StateModule<Rewind> {
       holds.show();
     }
     before = now;
+    noteWaits();
+  }
+
+  private void noteWaits() {
+    waitsVersion = waits.version();
+    wasPaused = waits.isPaused();
+  }
+
+  private boolean onlyWaits(Name apex) {
+    return (wasPaused || waits.isPaused()) && replica.store().get(waitingKey(apex)) != null;
+  }
+
+  private void setOnlyWaits(Name apex, boolean waiting) {
+    if (waiting && !onlyWaits(apex)) {
+      replica.store().put(waitingKey(apex), new byte[0]);
+    } else if (!waiting && onlyWaits(apex)) {
+      replica.store().delete(waitingKey(apex));
+    }
+  }
+
+  private static byte[] waitingKey(Name apex) {
+    return Keyspace.SHOWN.key(WAITING).raw(apex.wire()).toBytes();
   }
 
   private void endWaitIfSigned(Name apex) {
@@ -191,11 +242,11 @@ public final class SerialGuard implements StateModule<Rewind> {
   private boolean judge(Name apex, @Nullable Zone old, @Nullable Zone zone) {
     LastShown justNow = LastShown.of(old);
     LastShown last = justNow != null ? justNow : LastShown.read(replica.store(), apex);
-    boolean barred =
-        zone != null
-            && ((isOwn(zone) || Overrides.areIn(zone))
-                ? barsOwn.test(apex)
-                : last != null && mustBar(zone, last));
+    boolean older = zone != null && isReplica(zone) && last != null && mustBar(zone, last);
+    boolean waiting = zone != null && isReplica(zone) && waits.barsReplicasOf(zone.info().origin());
+    boolean barred = older || waiting || (zone != null && !isReplica(zone) && waits.bars(apex));
+    boolean waitEnded = !barred && onlyWaits(apex);
+    setOnlyWaits(apex, waiting && !older);
     boolean unbarred = zone != null && zone.info().barred() && !barred;
     if (zone != null && zone.info().barred() != barred) {
       replica.zones().bar(apex, barred);
@@ -207,8 +258,9 @@ public final class SerialGuard implements StateModule<Rewind> {
         || barred) {
       if (justNow != null) {
         justNow.write(replica.store(), apex);
+        LocalZones.goOnFrom(replica.zones(), apex, justNow.serial());
       }
-      return false;
+      return waitEnded; // its tickets may now have to ask
     }
     if (justNow == null) {
       LastShown.forget(replica.store(), apex);
@@ -227,7 +279,7 @@ public final class SerialGuard implements StateModule<Rewind> {
         || (Serials.of(soa) == last.serial() && !hasOtherRecords(zone, last))) {
       return false;
     }
-    return zone.info().barred() || !(zone.info().behind() || last.leadsTo(zone));
+    return isBarredAsOlder(zone) || !(zone.info().behind() || last.leadsTo(zone));
   }
 
   /**
@@ -239,6 +291,14 @@ public final class SerialGuard implements StateModule<Rewind> {
         || (last.origin().equals(replica.island()) && hadLocal.test(zone.apex()));
   }
 
+  private boolean isBarredAsOlder(Zone zone) {
+    return zone.info().barred() && !onlyWaits(zone.apex());
+  }
+
+  private boolean isReplica(Zone zone) {
+    return !isOwn(zone) && !Overrides.areIn(zone);
+  }
+
   private boolean isOwn(Zone zone) {
     return zone.info().origin().equals(replica.island());
   }
@@ -247,7 +307,7 @@ public final class SerialGuard implements StateModule<Rewind> {
     Hold hold = null;
     if (zone != null && isHeldBack(replica.island(), zone)) {
       hold = serials.hold(zone.apex());
-    } else if (zone != null && zone.info().barred() && !isOwn(zone) && !Overrides.areIn(zone)) {
+    } else if (zone != null && isReplica(zone) && isBarredAsOlder(zone)) {
       hold = Hold.OLDER_SERIAL;
     }
     if (zone != null && hold != null) {

@@ -13,6 +13,7 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * #bars} holds for its apex. So is the zone of the overrides, which the first order to resume
  * frees.
  */
-public final class OwnSuffixes implements StateModule<Resume> {
+public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits {
   /** All that is stored, but for the outdated zones. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class State {
@@ -69,6 +70,10 @@ public final class OwnSuffixes implements StateModule<Resume> {
     /** While the island is paused, the names that were left out before the restore. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> leftOut = new TreeSet<>();
+
+    /** While the island is paused, the origins whose replicas the operator has let it serve. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<String> served = new TreeSet<>();
 
     /** The closed suffixes that the zone list waits for. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -145,6 +150,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Whether no order to resume has taken effect since a restore. Any thread may call. */
+  @Override
   public boolean isPaused() {
     return paused;
   }
@@ -170,10 +176,28 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Whether the own zone with this apex must miss. */
+  @Override
   public boolean bars(Name apex) {
     return (apex.equals(Overrides.APEX) && ownZone(apex) == null)
         ? state.paused
         : awaitsResume(apex) || outdated.contains(apex);
+  }
+
+  /**
+   * Whether an origin's replicas must miss. Until the first order to resume, a forgotten local zone
+   * may have shown later serials in their place.
+   */
+  @Override
+  public boolean barsReplicasOf(String origin) {
+    return state.paused && state.ordered == null && !state.served.contains(origin);
+  }
+
+  /** Ends {@link #barsReplicasOf} for one origin. Only in a command. */
+  public void serveReplicasOf(String origin) {
+    if (barsReplicasOf(origin)) {
+      state.served.add(origin);
+      save();
+    }
   }
 
   /** The refusal of a change to an own zone that {@link #bars} holds for. */
@@ -199,6 +223,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Rises whenever {@link #isClosed} may have changed for any name. */
+  @Override
   public long version() {
     return state.version;
   }
@@ -267,6 +292,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void pause() {
     state.leftOut = new TreeSet<>(leftOut());
     state.restored = true;
+    state.served.clear();
     state.paused = true;
     state.silent = true;
     state.awaiting = Switches.allOff();
@@ -401,6 +427,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         .forEach(name -> state.awaiting.put(name, true));
     ordered.on().forEach(name -> state.awaiting.put(name, false));
     state.leftOut.clear();
+    state.served.clear();
     state.ordered = null;
     state.paused = false;
     state.silent = false;

@@ -17,7 +17,7 @@ final class SuffixAlarms {
         AlarmKind.AWAITS_RESUME,
         resumeDue,
         () ->
-            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override."
+            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override or replica."
                     + " `interisland resume` lists them. Repeat any later order that the list shows to be missing,"
                     + " and then `interisland resume` the suffixes that are still this island's, or give --all for all that were not left out before")
                 .formatted(awaiting));

@@ -171,9 +171,9 @@ final class FeedOrders {
 
   Feed unconfirmed(String origin) {
     Feed feed = registry.get().find(origin);
-    // Names can be fetched before their origin's list has come.
-    boolean mayHold = feed != null;
-    if (feed == null || feed.own || !feed.awaitsRecovery() || !mayHold) {
+    if (feed == null
+        || feed.own
+        || !(feed.awaitsRecovery() || context.suffixes().barsReplicasOf(origin))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
     }

@@ -604,8 +604,12 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
       case FeedCommand.ServeStale(String origin) -> {
-        long time = replicas.serveStale(orders.unconfirmed(origin));
-        listeners.forEach(listener -> listener.servedStale(origin, time));
+        Feed feed = orders.unconfirmed(origin);
+        context.suffixes().serveReplicasOf(origin);
+        if (feed.awaitsRecovery()) {
+          long time = replicas.serveStale(feed);
+          listeners.forEach(listener -> listener.servedStale(origin, time));
+        }
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report(String origin) -> reporter.report(registry().follow(origin));

@@ -5,8 +5,10 @@ import interisland.node.recovery.BackupFile;
 import interisland.node.recovery.CeilingRoutes;
 import interisland.node.recovery.RecoveryRoutes;
 import interisland.tools.client.ApiClient;
+import interisland.tools.client.ApiException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Save a running island to one file, which holds its private keys.")
 final class BackupCommand implements Callable<Integer> {
+  private static final int MOST_TRIES = 3;
+
   @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
   private Path file = Path.of("");
 
@@ -97,14 +101,47 @@ final class BackupCommand implements Callable<Integer> {
     ApiClient island = target.authorized();
     Taken taken = BackupDraft.replace(file, draft -> download(island, draft));
     if (supersede) {
-      var _ =
-          island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", taken.round()), new byte[0]);
+      finishSuperseding(island, taken.round());
     }
     return taken.label();
   }
 
+  /** A call whose reply is lost may have taken effect. Repeating it does no harm. */
+  private void finishSuperseding(ApiClient island, long round) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        var _ = island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", round), new byte[0]);
+        return;
+      } catch (IOException e) {
+        if (tries == 1
+            && e instanceof ApiException refusal
+            && refusal.status() == HttpURLConnection.HTTP_CONFLICT) {
+          throw e;
+        }
+        if (tries == MOST_TRIES) {
+          throw new Refusal(
+              Refusal.Reason.UNAVAILABLE,
+              "%s is saved, but the island did not confirm its new ceilings (%s). Earlier backups may be void, so keep this one, and run the command again"
+                  .formatted(file, e.getMessage()));
+        }
+      }
+    }
+  }
+
+  /** The number of a reset of the ceilings, or 0 if the island still runs an earlier format. */
+  private static long round(ApiClient island, String field) throws IOException {
+    try {
+      return island.get(CeilingRoutes.ROUNDS, RecoveryRoutes.PATIENCE).body().path(field).asLong(0);
+    } catch (ApiException refusal) {
+      if (refusal.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw refusal;
+      }
+      return 0;
+    }
+  }
+
   private Taken download(ApiClient island, Path draft) throws IOException {
-    long round = supersede ? beginSuperseding(island) : 0;
+    long round = supersede ? beginSuperseding(island) : round(island, "last");
     output.note("Waiting for a checkpoint, and copying it");
     try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
         InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
@@ -112,6 +149,12 @@ final class BackupCommand implements Callable<Integer> {
       out.force(true);
     }
     output.note("Checking the copy");
-    return new Taken(BackupFile.check(draft), round);
+    BackupFile.Label label = BackupFile.check(draft);
+    if (round(island, "settled") > round) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "a `backup --supersede` finished first and made this backup void, so it was not saved; run it again");
+    }
+    return new Taken(label, round);
   }
 }

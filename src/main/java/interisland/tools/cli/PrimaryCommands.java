@@ -120,7 +120,13 @@ final class PrimaryCommands {
 
     @Override
     String describe(JsonNode result) {
-      return zone + " is no longer followed" + (drop ? ", or served." : ". What was copied stays.");
+      return zone
+          + " is no longer followed"
+          + (drop ? ", or served." : ". What was copied stays.")
+          + (result.has("raised_to")
+              ? "\nThis island was once restored, so its serial is now %s. To follow a primary again, first raise the serial there above that."
+                  .formatted(result.path("raised_to"))
+              : "");
     }
   }
 

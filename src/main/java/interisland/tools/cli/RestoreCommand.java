@@ -1,14 +1,22 @@
 package interisland.tools.cli;
 
 import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
+import interisland.node.gateway.ReplacedSerials;
+import interisland.node.gateway.Restoration;
 import interisland.node.recovery.BackupFile;
+import interisland.node.recovery.FoundingNote;
 import interisland.node.recovery.StoppedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +58,12 @@ final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<NodeConfig> configs = files.stream().map(NodeConfig::read).toList();
     NodeConfig first = configs.getFirst();
+    if (epoch != null && members(first) == 1) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "%s is the island's only gateway, and an earlier restore's epoch would repeat that restore's serials; leave out --epoch"
+              .formatted(first.node()));
+    }
     long begun = epoch == null ? first.clock().now() : epoch;
     StoppedNode.Choices choices = newEpoch.choices(begun);
     output.note("Checking " + backup);
@@ -57,11 +71,12 @@ final class RestoreCommand implements Callable<Integer> {
     for (NodeConfig config : configs) {
       check(config, label);
     }
+    ReplacedSerials replaced = replacedSerials(configs);
     List<StoppedNode.Renewal> renewals = new ArrayList<>();
     for (NodeConfig config : configs) {
       output.note("Restoring " + config.node() + " in " + config.data());
       try (StoppedNode node = new StoppedNode(config)) {
-        renewals.add(node.restore(backup, choices));
+        renewals.add(node.restore(backup, choices, replaced));
       }
     }
     StoppedNode.Renewal renewal = renewals.getFirst();
@@ -74,6 +89,43 @@ final class RestoreCommand implements Callable<Integer> {
                     NewEpoch.report(first, renewal),
                     others(configs, begun)));
     return 0;
+  }
+
+  private static int members(NodeConfig config) {
+    return config.gateway().map(gateway -> gateway.members().size()).orElse(0);
+  }
+
+  private ReplacedSerials replacedSerials(List<NodeConfig> configs) {
+    Map<Name, Integer> newest = new HashMap<>();
+    for (NodeConfig config : configs) {
+      heldSerials(config)
+          .forEach(
+              (apex, serial) ->
+                  newest.merge(apex, serial, (a, b) -> Serials.isNewer(a, b) ? a : b));
+    }
+    long restored = configs.stream().map(NodeConfig::node).distinct().count();
+    return new ReplacedSerials(newest, restored == members(configs.getFirst()));
+  }
+
+  /** A folder that cannot be read has none, as it must not stand in the way of a recovery. */
+  private Map<Name, Integer> heldSerials(NodeConfig config) {
+    try {
+      try (StoppedNode node = new StoppedNode(config)) {
+        boolean repeated = epoch != null && FoundingNote.read(config).contains(epoch.toString());
+        if (repeated || !node.holdsState() || LastRelease.owns(config.data())) {
+          return Map.of();
+        }
+      }
+      output.note("Reading the serials in " + config.data());
+      Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
+      try (StoppedNode node = new StoppedNode(config)) {
+        return node.salvage(earlier).serials();
+      }
+    } catch (IOException | RuntimeException e) {
+      output.note(
+          "The folder cannot be read, so only the backup's ceilings count: " + e.getMessage());
+      return Map.of();
+    }
   }
 
   private void check(NodeConfig config, BackupFile.Label label) {

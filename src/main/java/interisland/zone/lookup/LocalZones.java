@@ -1,16 +1,24 @@
 package interisland.zone.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.zone.Claim;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
+import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +43,14 @@ public final class LocalZones {
   private static final Name LOCALHOST = Name.of("localhost.");
   private static final String LOOPBACK_6 = "1" + ".0".repeat(31);
 
+  /** For each apex, the name under which {@link Zones#confirmedAt} keeps its serial, less one. */
+  private static final Map<Name, String> APEXES =
+      apexes().collect(Collectors.toUnmodifiableMap(Name::of, apex -> apex + " serial"));
+
   /** Built when first needed, as most islands have no catch-all. */
   private static final class Built {
-    static final Zones ZONES = build();
+    static final Zones ZONES = build(APEXES.keySet(), 1);
+    static final Map<Name, Zone> RENUMBERED = new ConcurrentHashMap<>();
   }
 
   private LocalZones() {}
@@ -54,7 +67,31 @@ public final class LocalZones {
         zone == null
             ? claim != null && isCatchAll(claim.suffix())
             : !zone.whole() && isCatchAll(zone.apex());
-    return caught ? Built.ZONES.enclosing(name, 0, length) : null;
+    Zone local = caught ? Built.ZONES.enclosing(name, 0, length) : null;
+    return local == null ? null : atLastSerial(local, zones);
+  }
+
+  /**
+   * If a local zone has this apex, it goes on from the serial that another zone has shown there. It
+   * takes no later one, or that zone could not come back as it was.
+   */
+  public static void goOnFrom(ZoneEditor editor, Name apex, int serial) {
+    if (APEXES.containsKey(apex)) {
+      editor.setConfirmedAt(APEXES.get(apex), Integer.toUnsignedLong(serial - 1));
+    }
+  }
+
+  private static Zone atLastSerial(Zone first, Zones zones) {
+    int serial = 1 + (int) zones.confirmedAt(requireNonNull(APEXES.get(first.apex())));
+    if (serial == 1) {
+      return first;
+    }
+    Zone zone = Built.RENUMBERED.get(first.apex());
+    if (zone == null || Serials.of(requireNonNull(zone.soa())) != serial) {
+      zone = requireNonNull(build(List.of(first.apex()), serial).get(first.apex()));
+      Built.RENUMBERED.put(first.apex(), zone);
+    }
+    return zone;
   }
 
   private static boolean isCatchAll(Name name) {
@@ -93,7 +130,7 @@ public final class LocalZones {
     return new Rr(apex, Type.SOA, ttl, data.toBytes());
   }
 
-  private static Zones build() {
+  private static Zones build(Collection<Name> apexes, int serial) {
     byte[] four = Address.toByteArray("127.0.0.1", Address.IPv4);
     byte[] six = Address.toByteArray("::1", Address.IPv6);
     Name below = Name.of("*.localhost.");
@@ -106,9 +143,9 @@ public final class LocalZones {
             new Rr(Name.of("1.0.0.127.in-addr.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()),
             new Rr(Name.of(LOOPBACK_6 + ".ip6.arpa."), Type.PTR, TTL_S, LOCALHOST.wire()));
     ZoneTables tables = new ZoneTables();
-    for (Name apex : apexes().map(Name::of).toList()) {
+    for (Name apex : apexes) {
       ZoneBuilder builder = new ZoneBuilder(apex);
-      builder.add(soa(apex, TTL_S));
+      builder.add(Serials.with(soa(apex, TTL_S), serial));
       builder.add(new Rr(apex, Type.NS, TTL_S, LOCALHOST.wire()));
       loopback.stream().filter(record -> record.owner().isWithin(apex)).forEach(builder::add);
       tables.install(

@@ -2,11 +2,13 @@ package interisland.node.convert;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.log.Member;
+import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.external.xfr.Comparisons;
@@ -17,6 +19,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialLimits;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Zone;
+import interisland.zone.ZoneTables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +95,28 @@ class SerialsStepTest {
       int leapt = restore(made, folder, 1000) - serial(made, EARTH);
       assertThat(leapt).isBetween(Leaps.REBUILT, Leaps.REBUILT + 1000);
       assertThat(restore(made, folder, 101_000) - serial(made, EARTH)).isEqualTo(leapt + 1000);
+    }
+  }
+
+  @Test
+  void aZoneThatAwaitsItsSignerMustLeapAsAfterARebuilding(@TempDir Path folder) throws IOException {
+    try (Converted made = Converted.of("earth", folder)) {
+      Format4 old = made.old();
+      ZoneTables zones = new ZoneTables();
+      zones.load(made.input().folder().resolve(IslandState.ZONES_FILE));
+      zones.setInfo(EARTH, requireNonNull(old.zones().get(EARTH)).info().withWithheld(true));
+      old.store().put(Keyspace.SHOWN.key(1).raw(EARTH.wire()).toBytes(), new byte[0]);
+
+      new SerialsStep()
+          .amend(
+              new Format4(
+                  "earth", old.epoch(), old.position(), old.time(), old.store(), zones.snapshot()),
+              made.island());
+
+      int serial = serial(made, EARTH);
+      var limit = new SerialLimits(made.island().state()).of(EARTH, serial);
+      assertThatThrownBy(() -> limit.admit(serial, serial + 1))
+          .hasMessageContaining("with serial " + Integer.toUnsignedString(serial + Leaps.REBUILT));
     }
   }
 

@@ -110,7 +110,7 @@ class RestorationTest {
           }
           Store store = replica.state.store();
           replica.entry(() -> store.put(noUpdates, new byte[0]));
-          replica.entry(() -> RestoredZones.renew(island, LEAP, Map.of()));
+          replica.entry(() -> RestoredZones.renew(island, LEAP, Map.of(), ReplacedSerials.NONE));
           assertThat(new LastUpdates(store).of(zone(EARTH)).lastUpdate() != null)
               .isEqualTo(updated);
         });

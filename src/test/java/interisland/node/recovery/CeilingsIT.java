@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,74 @@ class CeilingsIT {
       drill.awaitAlarm("earth-2", "serial-ceiling");
       lab.command("backup", backup, "--supersede").ok();
       eventually(() -> assertThat(drill.alarms("earth-2")).doesNotContain("serial-ceiling"));
+    }
+  }
+
+  @Test
+  void aVoidBackupIsRestoredOnlyAboveTheFoldersThatItReplaces() throws Exception {
+    try (Drill drill = Drill.alone("void-backup", 3)) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("void.backup");
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      lab.command("backup", backup).ok();
+      lab.command(
+              "backup", drill.file("later.backup"), "--supersede", "--serial=farm.earth.=" + DATE)
+          .ok();
+      lab.command("zone", "load", farm(drill, DATE)).ok();
+      var _ = drill.add("earth-1", "shed.farm.earth.");
+      drill.kill("earth-1", "earth-2", "earth-3");
+
+      assertThat(Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").err())
+          .as("the other members could not know of this folder")
+          .contains("--serial farm.earth.=" + (DATE + 100_000_001));
+      Shell.interisland(
+              "restore",
+              backup,
+              drill.config("earth-1"),
+              drill.config("earth-2"),
+              drill.config("earth-3"),
+              "--replace")
+          .ok();
+
+      lab.restart("earth-1", "earth-2", "earth-3");
+      lab.resume("earth");
+      assertThat(drill.add("earth-1", "barn.farm.earth.")).isGreaterThan(DATE + 1);
+    }
+  }
+
+  @Test
+  void aLoneGatewayIsNotRestoredIntoAnEarlierRestoresEpoch() throws Exception {
+    try (Drill drill = Drill.alone("lone-epoch", 1)) {
+      Path backup = drill.file("earth.backup");
+      drill.lab().command("backup", backup).ok();
+      drill.kill("earth-1");
+      String said = Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      String epoch = said.replaceAll("(?s).*begins the epoch (\\d+).*", "$1");
+
+      assertThat(
+              Shell.interisland(
+                      "restore", backup, drill.config("earth-1"), "--replace", "--epoch", epoch)
+                  .err())
+          .contains("leave out --epoch");
+    }
+  }
+
+  @Test
+  void theLeapOfAZoneThatIsTakenOverAfterARestoreIsPrinted() throws Exception {
+    try (Drill drill = Drill.alone("printed-leap", 1)) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("earth.backup");
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      try (var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+        lab.command("primary", "add", "farm.earth.", "127.0.0.1:" + silent.getLocalPort()).ok();
+        lab.command("backup", backup).ok();
+        drill.kill("earth-1");
+      }
+      Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      lab.restart("earth-1");
+
+      assertThat(lab.command("primary", "remove", "farm.earth.").ok())
+          .contains("its serial is now 10000");
     }
   }
 

@@ -18,10 +18,12 @@ import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.TsigKey;
+import interisland.federation.Federation;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.Zone;
@@ -215,8 +217,7 @@ class TransfersTest {
 
   @Test
   void aSerialThatWasShownWithOtherRecordsGivesTheWholeZone() throws IOException {
-    rig.replica.state.add(
-        new SerialGuard(rig.replica.state, rig.ledger, _ -> false, _ -> false, _ -> {}));
+    rig.replica.state.add(guard());
     rig.create(2, List.of(A));
     rig.create(1, List.of());
     rig.change(2, List.of(), List.of(B));
@@ -292,7 +293,7 @@ class TransfersTest {
 
   private void rewindAndReach3() {
     var state = rig.replica.state;
-    state.add(new SerialGuard(state, rig.ledger, _ -> false, _ -> false, _ -> {}));
+    state.add(guard());
     rig.create(1, List.of());
     ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
@@ -426,5 +427,12 @@ class TransfersTest {
     taken.complete(true);
     rig.scheduler.runFor(100);
     assertThat(rcodes).hasSize(3 * Transfers.MAX_AT_ONCE).containsOnly(Rcode.NOERROR);
+  }
+
+  private SerialGuard guard() {
+    var state = rig.replica.state;
+    var waits =
+        new OwnSuffixes(state, rig.ledger, () -> new Federation(List.of(), List.of()), () -> false);
+    return new SerialGuard(state, rig.ledger, waits, _ -> false, _ -> {});
   }
 }

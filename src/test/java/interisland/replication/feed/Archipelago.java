@@ -245,7 +245,7 @@ public final class Archipelago {
       feeds = replica.state.add(new Feeds(replica.state, ledger, transport, directory, suffixes));
       replica.state.add(
           new SerialGuard(
-              replica.state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
+              replica.state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
     }
 
     Partials addPartials() {

@@ -50,7 +50,8 @@ public record Giving(Context context, Registry registry) {
 
   /**
    * Whether this island may sign the suffix over now. An island that may have forgotten orders
-   * about those names has nothing sure to hand over.
+   * about those names has nothing sure to hand over. Nor has one whose primary has yet to confirm a
+   * zone.
    */
   private boolean isReady(Title title) {
     OwnSuffixes suffixes = context.suffixes();
@@ -58,7 +59,8 @@ public record Giving(Context context, Registry registry) {
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
         && !suffixes.awaitsResume(title.suffix())
-        && suffixes.awaiting().stream().noneMatch(goesWith(title.suffix()));
+        && suffixes.awaiting().stream().noneMatch(goesWith(title.suffix()))
+        && currentZones(goesWith(title.suffix())).stream().noneMatch(OwnSerials::awaitsPrimary);
   }
 
   private Deed deed(Title title) {
