@@ -33,6 +33,8 @@ import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** No serial passes a ceiling that a copy of the state knows, so no restore goes back. */
 class CeilingsTest {
@@ -378,6 +381,35 @@ class CeilingsTest {
     var island = gateway().island();
     assertThat(new OwnSerials(island.state(), island.ledger()).handOver(EARTH).at())
         .isLessThanOrEqualTo(world.now());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "rewind", "remove"})
+  void aRestoredIslandDeniesNoNameUntilItsCatalogIsSettled(String how) {
+    Name apex = Name.of("catalog.test.");
+    Source catalog = new Source(apex, PRIMARY.primary(), World.DAY, true, null);
+    order(new UpstreamCommand.Follow(catalog));
+    restore(backUp());
+    assertThat(status("earth.")).isEqualTo(Answer.Status.OK);
+    assertThat(status("member.earth.")).isEqualTo(Answer.Status.MISS);
+
+    Command<?> settling =
+        switch (how) {
+          case "read" ->
+              new UpstreamCommand.Catalogued(
+                  catalog, requireNonNull(zone(apex, 1).soa()), world.now(), "", null, 0);
+          case "rewind" -> new UpstreamCommand.Rewind(List.of(new ZonePattern(apex)));
+          default -> new UpstreamCommand.Unfollow(apex, false);
+        };
+    order(settling);
+
+    assertThat(status("member.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
+  private Answer.Status status(String name) {
+    world.run(100);
+    return Lookup.answer(gateway().fence().latest().zones(), Name.of(name), Type.SOA, world.now())
+        .status();
   }
 
   private void advance(int from, int to) {

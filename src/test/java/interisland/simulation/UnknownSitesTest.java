@@ -5,7 +5,6 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -311,7 +310,6 @@ class UnknownSitesTest {
   }
 
   @Test
-  @KnownBug("restored-headquarters-holds-back-all")
   void aResumedHeadquartersAnswersItsOwnNamesWhileAKeeperIsAway() {
     start("hq.", "owner.fleet.");
     forget("hq", "late.hq.");
@@ -320,10 +318,12 @@ class UnknownSitesTest {
     world.space.cutOff("s0", true);
     world.run(2 * MINUTE);
     Status meanwhile = status("hq", "www.hq.");
+    assertThat(status("hq", "www.late.hq.")).isIn(Status.MISS, Status.OK);
+    assertThat(status("hq", "typo.hq.")).isEqualTo(Status.MISS);
 
     reconnect();
     resolves("www.hq.");
-    assertThat(meanwhile).as("restored-headquarters-holds-back-all").isEqualTo(Status.OK);
+    assertThat(meanwhile).isEqualTo(Status.OK);
   }
 
   @Test
@@ -334,7 +334,8 @@ class UnknownSitesTest {
     machine("s0").kill();
     reconnect();
     world.run(5 * MINUTE);
-    assertThat(status("hq", "www.hq.")).isEqualTo(Status.MISS);
+    assertThat(island("hq").feeds().isClosed(Name.of("www.hq."))).isTrue();
+    assertThat(status("hq", "typo.hq.")).isEqualTo(Status.MISS);
 
     order("hq", new DirectoryCommand.Remove("s0", false));
 

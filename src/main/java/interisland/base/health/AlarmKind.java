@@ -10,11 +10,11 @@ public enum AlarmKind {
           + " alarm stays for ten minutes",
       "Report it, with the gateway's log and its `set-aside/`"),
   AWAITS_JOINS(
-      "This island was restored, and may have forgotten sites of a fleet. `resume` takes effect"
+      "This island was restored, and may have forgotten sites of a fleet. Its zones are published"
           + " once it has them back",
       "[Bring the named parties in reach, or go on without them](../guide/runbooks.md#resume-a-headquarters)"),
   AWAITS_RESUME(
-      "This island was restored, salvaged or rebuilt. Its own zones miss, and its"
+      "This island was restored, salvaged or rebuilt. Its zones and replicas miss, and its"
           + " overridden names fail",
       "[Resume it](../guide/runbooks.md#resume)"),
   AWAITS_SIGNER(

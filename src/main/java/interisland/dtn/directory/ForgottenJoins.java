@@ -93,7 +93,7 @@ final class ForgottenJoins {
           AlarmKind.AWAITS_JOINS,
           directory.self,
           ("sites may have joined after this island's backup, and %s have yet to say which."
-                  + " Until then `resume` takes no effect, and unknown sites' names miss")
+                  + " Until then no zone of this island is published, and names that they lack miss")
               .formatted(unheard));
     }
   }

@@ -239,6 +239,14 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
   }
 
+  /** The island was restored, so each catalog may have members that it has forgotten. */
+  public void restored() {
+    compareWhole();
+    sources().stream()
+        .filter(Source::catalog)
+        .forEach(each -> suffixes.setUnread(each.apex(), true));
+  }
+
   static boolean isBehind(@Nullable RefreshFailure trouble) {
     return trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND;
   }
@@ -283,6 +291,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
         doubted.put(done.catalog().apex(), null);
+        suffixes.setUnread(done.catalog().apex(), false);
       }
       case Report report -> {
         report.confirmed().forEach(this::confirm);
@@ -332,6 +341,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     doubted.put(apex, null);
     if (old.catalog()) {
+      suffixes.setUnread(apex, false);
       ignored.of(apex).forEach(member -> ignored.remove(member.apex(), apex));
     }
     troubles.set(old, null);
@@ -360,7 +370,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         catalogs.forget(apex);
         due.accept(source);
         rewound.add(apex);
-      } else if (zones.showUnconfirmed(apex)) {
+      } else if (source.catalog()
+          ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
+          : zones.showUnconfirmed(apex)) {
         rewound.add(apex);
       }
     }

@@ -195,7 +195,7 @@ final class Explanation {
     Name anchor = Misses.anchor(zones, name, type);
     String origin = Misses.islandOf(zones, anchor);
     boolean own = island.state().island().equals(origin);
-    if (own && island.suffixes().awaitsResume(zone == null ? name : zone.apex())) {
+    if (own && island.suffixes().awaitsOrder(zone == null ? name : zone.apex())) {
       return new Verdict(
           "This island has been restored, and does not serve its own zones yet.", RESUME);
     }
@@ -203,6 +203,14 @@ final class Explanation {
       return new Verdict(
           "It may belong to a site that joined after this island's backup.",
           "See the alarm `awaits-joins` in `interisland status`.");
+    }
+    List<Name> catalogs = island.suffixes().unreadCatalogs();
+    if (own && Misses.awaitsCuts(zones, anchor) && !catalogs.isEmpty()) {
+      return new Verdict(
+          "It may belong to a zone that the catalog %s gained after this island's backup."
+              .formatted(catalogs.getFirst()),
+          "Bring that catalog's primary back. If it has gained no member, run `interisland rewind %s`."
+              .formatted(catalogs.getFirst()));
     }
     if (Misses.awaitsCuts(zones, anchor)) {
       return new Verdict(

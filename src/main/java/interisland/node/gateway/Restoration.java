@@ -149,7 +149,7 @@ public record Restoration(
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
-              made.upstream().compareWhole();
+              made.upstream().restored();
 
               state.finishEntry();
               state.checkpoint(folder).run();

@@ -31,15 +31,21 @@ public final class FoundingNote {
 
   /** Refuses an epoch in which this member may have run before. */
   public static void requireFirstTime(NodeConfig config, Disk disk, long epoch) {
-    if (config.gateway().orElseThrow().members().size() == 1) {
-      return;
-    }
     List<String> epochs = read(config);
     boolean noted = epochs.contains(Long.toString(epoch));
     boolean unused =
         noted
             && (Founding.unfinished(disk).contains(Long.toString(epoch))
                 || (epochs.getLast().equals(Long.toString(epoch)) && Founding.isUnused(disk)));
+    if (config.gateway().orElseThrow().members().size() == 1) {
+      if (noted && !unused) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s has been given the epoch %d before, and would repeat its serials; leave out --epoch"
+                .formatted(config.node(), epoch));
+      }
+      return;
+    }
     boolean old = config.clock().now() - epoch > config.clock().during(LONGEST_FOUNDING.toMillis());
     if (old || (noted && !unused)) {
       throw new Refusal(

@@ -75,11 +75,15 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<String> served = new TreeSet<>();
 
+    /** The catalogs that have not been read since the restore. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> unreadCatalogs = new TreeSet<>();
+
     /** The closed suffixes that the zone list waits for. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> holdingList = new TreeSet<>();
 
-    /** What is to be resumed, and left out, once the island has its forgotten joins back. */
+    /** What is resumed, and left out. It leaves once the island has its forgotten joins back. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable Switches ordered;
   }
@@ -170,6 +174,41 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     return state.paused || state.awaiting.isOn(name);
   }
 
+  /** As {@link #awaitsResume}, but an order that waits for forgotten joins counts already. */
+  public boolean awaitsOrder(Name name) {
+    Boolean resumed = state.ordered == null ? null : state.ordered.setting(name);
+    if (resumed != null) {
+      return !resumed && awaitsResume(name);
+    }
+    return awaitsFirstOrder() || state.awaiting.isOn(name);
+  }
+
+  private boolean awaitsFirstOrder() {
+    return state.paused && state.ordered == null;
+  }
+
+  /** Whether a site or a catalog's member that a restore forgot may lie below an own zone. */
+  public boolean mayLackCuts() {
+    return awaitsJoins.getAsBoolean() || !state.unreadCatalogs.isEmpty();
+  }
+
+  public List<Name> unreadCatalogs() {
+    return List.copyOf(state.unreadCatalogs);
+  }
+
+  /**
+   * Notes whether a catalog may have members that a restore forgot, and says whether that is news.
+   * Only in a command, or before the log runs.
+   */
+  public boolean setUnread(Name catalog, boolean unread) {
+    boolean news =
+        unread ? state.unreadCatalogs.add(catalog) : state.unreadCatalogs.remove(catalog);
+    if (news) {
+      save();
+    }
+    return news;
+  }
+
   private boolean isInOutdatedZone(Name name) {
     Zone zone = outdated.isEmpty() ? null : replica.zones().snapshot().enclosing(name);
     return outdated.contains(name) || (zone != null && outdated.contains(zone.apex()));
@@ -179,8 +218,8 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   @Override
   public boolean bars(Name apex) {
     return (apex.equals(Overrides.APEX) && ownZone(apex) == null)
-        ? state.paused
-        : awaitsResume(apex) || outdated.contains(apex);
+        ? awaitsFirstOrder()
+        : awaitsOrder(apex) || outdated.contains(apex);
   }
 
   /**
@@ -189,7 +228,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
    */
   @Override
   public boolean barsReplicasOf(String origin) {
-    return state.paused && state.ordered == null && !state.served.contains(origin);
+    return awaitsFirstOrder() && !state.served.contains(origin);
   }
 
   /** Ends {@link #barsReplicasOf} for one origin. Only in a command. */
@@ -219,7 +258,11 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
    * zones, and adopting that would delete their copies.
    */
   public boolean isSilent() {
-    return state.silent || state.holdingList.stream().anyMatch(this::isOurs);
+    return state.silent || holdsList();
+  }
+
+  private boolean holdsList() {
+    return state.holdingList.stream().anyMatch(this::isOurs);
   }
 
   /** Rises whenever {@link #isClosed} may have changed for any name. */
@@ -414,6 +457,8 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
       if (awaitsJoins.getAsBoolean() && !order.noWait()) {
         state.ordered = ordered;
         save();
+        outdateLostZones();
+        barZones();
         return List.of();
       }
       resume(ordered);
@@ -464,7 +509,9 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   }
 
   private void showAlarms() {
-    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed());
+    List<Name> unordered = awaiting().stream().filter(this::awaitsOrder).toList();
+    SuffixAlarms.show(
+        replica, awaitsFirstOrder() || !unordered.isEmpty(), unordered, closed(), holdsList());
   }
 
   /**

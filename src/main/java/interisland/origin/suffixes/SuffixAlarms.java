@@ -11,7 +11,11 @@ final class SuffixAlarms {
   private SuffixAlarms() {}
 
   static void show(
-      StateContext replica, boolean resumeDue, List<Name> awaiting, List<Name> closed) {
+      StateContext replica,
+      boolean resumeDue,
+      List<Name> awaiting,
+      List<Name> closed,
+      boolean holdsList) {
     show(
         replica,
         AlarmKind.AWAITS_RESUME,
@@ -27,8 +31,11 @@ final class SuffixAlarms {
         !closed.isEmpty(),
         () ->
             ("the names under %s miss at other islands, as this island cannot know what was hidden there."
-                    + " `interisland hide` what must stay here, and then run `interisland publish --suffix %s`")
-                .formatted(closed, closed.getFirst()));
+                        + " `interisland hide` what must stay here, and then run `interisland publish --suffix %s`")
+                    .formatted(closed, closed.getFirst())
+                + (holdsList
+                    ? ". Until then no island is offered the new epoch, so the changes of this island's other suffixes wait too"
+                    : ""));
   }
 
   private static void show(

@@ -2,8 +2,10 @@ package interisland.origin.suffixes;
 
 import interisland.dns.Name;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flag for every name. The nearest setting at or above a name counts, and with none it is off.
@@ -14,14 +16,16 @@ record Switches(SortedSet<Name> on, SortedSet<Name> off) {
   }
 
   boolean isOn(Name name) {
-    if (on.isEmpty()) {
-      return false;
-    }
+    return !on.isEmpty() && Objects.requireNonNullElse(setting(name), false);
+  }
+
+  /** The nearest setting at or above a name, if there is one. */
+  @Nullable Boolean setting(Name name) {
     Name above = name;
     while (!above.isRoot() && !on.contains(above) && !off.contains(above)) {
       above = above.parent();
     }
-    return on.contains(above);
+    return on.contains(above) || off.contains(above) ? on.contains(above) : null;
   }
 
   /** Sets the flag at a name, and below it as far as the next setting. */

@@ -413,7 +413,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Tenures tenures = registry().tenures;
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
         || tenures.isAwaited(name)
-        || (context.directory().awaitsJoins()
+        || (context.suffixes().mayLackCuts()
             && UnknownCuts.doubtedZone(context.editor().snapshot(), name, this::isHidden) != null);
   }
 

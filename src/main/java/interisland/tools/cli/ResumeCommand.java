@@ -71,9 +71,9 @@ final class ResumeCommand extends Order {
   String describe(JsonNode result) {
     if (result.path("deferred").asBoolean()) {
       return """
-          The order is saved. It takes effect once this island has heard which sites joined after
-          its backup; `interisland status` says whom it waits for. If `interisland party list`
-          lacks no site, you can give the order again with --no-wait.""";
+          The order is saved, and the zones answer here. They are published once this island has heard
+          which sites joined after its backup; `interisland status` says whom it waits for. If
+          `interisland party list` lacks no site, you can give the order again with --no-wait.""";
     }
     if (!onlyLists()) {
       return "Resumed: %s\nStill waiting: %s"

@@ -3,6 +3,8 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.store.Folders;
+import interisland.node.config.NodeConfig;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -101,6 +103,12 @@ class CeilingsIT {
       assertThat(
               Shell.interisland(
                       "restore", backup, drill.config("earth-1"), "--replace", "--epoch", epoch)
+                  .err())
+          .contains("leave out --epoch");
+
+      Folders.delete(NodeConfig.read(drill.config("earth-1")).data());
+      assertThat(
+              Shell.interisland("form", drill.config("earth-1"), "--rebuilt", "--epoch", epoch)
                   .err())
           .contains("leave out --epoch");
     }

@@ -211,6 +211,8 @@ class LostHidesTest {
     assertThat(earth.suffixes.closed()).containsExactly(Name.of("earth."));
     resume();
     assertThat(earth.suffixes.isSilent()).as("no list leaves without the suffix's zones").isTrue();
+    assertThat(earth.replica.state.alarms().active())
+        .anyMatch(alarm -> alarm.cause().contains("other suffixes wait too"));
     earth.order(new FeedCommand.Open(List.of(Name.of("earth."))));
     sea.run(70_000);
     adopt();

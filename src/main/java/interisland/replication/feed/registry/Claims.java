@@ -259,12 +259,12 @@ public final class Claims {
     }
     Feed feed = registry.feeds.get(holder);
     if (holder.equals(context.island())) {
-      return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsResume(name)
+      return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsOrder(name)
           ? Claim.awaited(name, holder)
           : new Claim(
               name,
               holder,
-              context.directory().awaitsJoins() ? Claim.State.UNCHARTED : Claim.State.LISTED);
+              context.suffixes().mayLackCuts() ? Claim.State.UNCHARTED : Claim.State.LISTED);
     }
     if (registry.tenures.state.unlisted.contains(name)) {
       return Claim.awaited(name, holder);
