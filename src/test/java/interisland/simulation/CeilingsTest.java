@@ -389,9 +389,12 @@ class CeilingsTest {
     Name apex = Name.of("catalog.test.");
     Source catalog = new Source(apex, PRIMARY.primary(), World.DAY, true, null);
     order(new UpstreamCommand.Follow(catalog));
+    Rr wildcard = RecordText.parse("*.apps.earth. 60 A 10.0.0.1");
+    var _ = apply(List.of(new Transaction(EARTH, List.of(), List.of(wildcard))));
     restore(backUp());
     assertThat(status("earth.")).isEqualTo(Answer.Status.OK);
     assertThat(status("member.earth.")).isEqualTo(Answer.Status.MISS);
+    assertThat(status("member.apps.earth.")).isEqualTo(Answer.Status.MISS);
 
     Command<?> settling =
         switch (how) {
