@@ -138,6 +138,7 @@ public record Restoration(
               IslandState state = made.state();
               state.restore(checkpoint, 0, voters);
               check(state);
+              made.ceilings().keep();
               state.found(epoch, time);
               made.feeds().restoring();
               made.suffixes().pause();

@@ -153,6 +153,11 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     }
   }
 
+  /** Stores the founding's ceilings, which follow from the epoch until then. Before a restore. */
+  public void keep() {
+    IslandSerials.read(state).write(store);
+  }
+
   /** Whether a backup needs a {@link CeilingCommand.BackingUp} first. */
   public boolean mustHearOfBackup() {
     IslandSerials island = IslandSerials.read(state);

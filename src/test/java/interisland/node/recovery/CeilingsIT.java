@@ -9,7 +9,8 @@ import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -120,11 +121,13 @@ class CeilingsIT {
       RunningLab lab = drill.lab();
       Path backup = drill.file("earth.backup");
       lab.command("zone", "add", farm(drill, 1)).ok();
-      try (var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-        lab.command("primary", "add", "farm.earth.", "127.0.0.1:" + silent.getLocalPort()).ok();
-        lab.command("backup", backup).ok();
-        drill.kill("earth-1");
+      try (var refusing = new Socket()) {
+        refusing.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+        var _ =
+            lab.command("primary", "add", "farm.earth.", "127.0.0.1:" + refusing.getLocalPort());
       }
+      lab.command("backup", backup).ok();
+      drill.kill("earth-1");
       Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
       lab.restart("earth-1");
 

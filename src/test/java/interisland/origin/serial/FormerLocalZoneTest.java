@@ -2,7 +2,10 @@ package interisland.origin.serial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.federation.Federation;
+import interisland.origin.suffixes.OwnSuffixes;
 import interisland.ticket.Island;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +18,16 @@ class FormerLocalZoneTest {
     Island earth = new Island(world, "earth");
     Island mars = new Island(world, "mars");
     mars.replica.state.add(
-        new SerialGuard(mars.replica.state, mars.ledger, _ -> false, _ -> true, _ -> {}));
+        new SerialGuard(
+            mars.replica.state,
+            mars.ledger,
+            new OwnSuffixes(
+                mars.replica.state,
+                mars.ledger,
+                () -> new Federation(List.of(), List.of()),
+                () -> false),
+            _ -> true,
+            _ -> {}));
     mars.create("depot.earth.", "gate.depot.earth. 60 IN A 10.0.0.1");
     earth.create("depot.earth.", "gate.depot.earth. 60 IN A 10.0.0." + (same ? 1 : 2));
 
