@@ -506,7 +506,7 @@ paths:
                 type: object
                 properties:
                   resumed: {type: array, items: {type: string}}
-                  deferred: {type: boolean, description: "Whether the order takes effect only once the alarm `awaits-joins` has cleared."}
+                  deferred: {type: boolean, description: "Whether the zones are published only once the alarm `awaits-joins` has cleared."}
                   waiting: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/refill:

@@ -29,6 +29,8 @@ An unsure briefing answers no name, does not end an excerpt, and only adds areas
 **The price** is that one keeper out of reach holds back all of headquarters' zones. A cut-off island must still be able to serve its own names, so `resume --no-wait` takes the operator's word, and its `--except` takes a forgotten site's suffix.
 That order frees only the zones: sites are still told of no vacancy.
 
+The zones [now answer at headquarters meanwhile](bugs/restored_headquarters_holds_back_all.md).
+
 ## A seed that failed beside it
 
 The longer acknowledgement reshuffled the seeds, and 123 broke `P7_ONE_REQUEST`. The check was wrong: the name had been answered before it was asked for again.

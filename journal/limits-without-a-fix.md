@@ -57,6 +57,23 @@ The rows below were first argued to have no fix.
 | K151 | The host's resolver chooses the timeout. | The host need not meet it if a living gateway takes over the dead one's address. That would be a new feature. |
 | K152 | A majority of clocks that step forward looks like an island that was down for that long. | A gateway that ran through the step has a monotonic clock. Only a restart or a paused machine hides the step. |
 
+## After a restore
+
+These arguments are about 0.6. They come from reading, and no independent check has tried them.
+
+| case | why no whole fix exists | what a fix would give up |
+|---|---|---|
+| KW4, `primary add` after a takeover that leapt | The island has shown 100,000,001, and the primary has 2. A followed zone has its primary's serials, and no serial goes back. Both cannot hold. Without the leap, a first takeover looks like the repeat of a lost one whose serials hosts saw. | The primary's serials, by adding an offset. That would break a signed SOA. |
+| KW15, KW16 (a), and a zone that was added again, with the folders lost | The restore has one file. Its bytes are the same whether or not a `--supersede`, or a restore of another backup, followed. Neighbours' reports come later, and `resume` needs no link. | For the added zone: refusing `zone add` after a restore until all earlier backups are declared void. That only renames the fault. |
+| The same for a member that was removed before a jump, and for a backup from before a neighbour's report moved a ceiling | That copy was not there to be told. | Never raising a ceiling once a member has been removed. |
+| KW16 (b), a source that went back too | Two that both went back look like two that never went on. | Nothing, where a folder is replaced: its serials could bound followed zones and replicas too. That is left to try. |
+| KW17, a restore under a slow clock | A backup that is a day old by a right clock looks like one that is a year old by a slow one. A clock before the backup is refused, and a replaced folder is passed. | Restoring with no link. |
+| KW18, and the rest of KW1 and KW7 | A move, a local zone, or a primary that later jumped, leaves no trace in an earlier backup. Until a neighbour is heard only the operator knows, and `resume` is that word. | Local names through a blackout, or following a primary's every jump. |
+| A `hide` that no neighbour saw, at an island that is formed again | The zone never left, so no other island has even its name. The files and every message are the same with the order and without it. | Telling neighbours of hidden names, and waiting for them. The config's `hide` comes back unaided. |
+| `restore_denies_first_site` | Any authority can add a site, under any of its suffixes, and its backup shows nothing. Three narrower rules were weighed. Waiting only under a second suffix misses `shop.hq.`. Waiting for the backup's neighbours makes every restored authority's absent names miss through a blackout, and still fails if only the site knew. Having the first `site add` void all backups only renames the fault. | Denials of local names through a blackout. |
+| KW30, serials half the circle apart | A secondary's request and a host's memory hold 32 bits and no epoch. RFC 1982 gives no order at that distance. | Jumps that add up to half the circle. An island's own comparison of a neighbour's report could use more than the serial, which is left to try. |
+| KW32, a secondary at the very serial that an operator chose | A secondary that is notified asks for the SOA, and transfers only if the serial is greater. The order fixed the serial, and DNS has no other signal. | The chosen serial. `rndc retransfer` or the next change ends it. |
+
 ## Elsewhere
 
 [The table of bugs](README.md#bugs) links the arguments for K14, K23, K31, the second reader of an inbox, a ticket that a restore answers twice, a `hide` that a restore loses, and a zone that is removed before its move is known.

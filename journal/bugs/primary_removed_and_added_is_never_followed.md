@@ -21,3 +21,5 @@ The bug itself raises an alarm and has a cure, so the leap at the order is back.
 **An independent check of the fix reports:** "The script passes, and the first change leapt by RFC 2136, batch, load, large load and signed load, after a second restore, a salvage or a late neighbour, and on three gateways. But the deferral caused three new bugs: a move loses the leap and a secondary mixes histories, repeating the order no longer mends the serial, and the leap waits though a later serial was told."
 
 **An independent check of the fix reports:** "With the waiting leap undone, the serial leapt at the order in all three scripts that had shown its faults. One failed once because NSD had not fetched the zone within 20 s; NSD doubles its wait after each failed try, and with its retry time capped the script passed."
+
+`primary remove` now prints the new serial, and what a primary must do (KW4, `CeilingsIT.theLeapOfAZoneThatIsTakenOverAfterARestoreIsPrinted`). For the rest see [the argument](../limits-without-a-fix.md#after-a-restore).

@@ -12,7 +12,7 @@ Script: `slow_backup_replaces_superseding_one`. Found by the independent check o
 
 **Cost.** The slower of two overlapping commands must be run again.
 
-A backup that a `--supersede` to another file overtakes is still called sound: `checks/known/overtaken_backup_is_called_sound.py`.
+A backup that a `--supersede` to another file overtakes was [still called sound](overtaken_backup_is_called_sound.md).
 
 ## What an independent check then tried
 

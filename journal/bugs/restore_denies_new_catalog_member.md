@@ -1,0 +1,15 @@
+# A restored island denied a catalog's new member
+
+It has no script. Found by the listing of known bugs (KW26).
+
+**How it showed.** With the primary down, the parent gave NXDOMAIN for a member that came after the backup.
+
+**Cause.** The backup's catalog counted as complete.
+
+**Fix.** Own zones deny nothing until each catalog has been read, removed, or named in `rewind`. `--explain` says so.
+
+**Test.** `CeilingsTest.aRestoredIslandDeniesNoNameUntilItsCatalogIsSettled`.
+
+**Cost.** Absent and wildcard names of the island miss meanwhile. No link is needed to end that.
+
+Another island that adopts the epoch meanwhile, and holds the parent whole, still denies the member.
