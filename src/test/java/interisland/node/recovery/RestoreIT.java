@@ -244,6 +244,9 @@ class RestoreIT {
       drill.add("earth-1", "second.earth.");
       Shell.interisland("form", drill.config("tharsis-1"), "--rebuilt").ok();
       drill.lab().restart("tharsis-1");
+      drill.await("tharsis-1", "second.earth.", "pending");
+      assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("pending");
+      drill.lab().resume("tharsis");
       drill.await("tharsis-1", "second.earth.", "ok");
       drill.await("tharsis-1", "films.library.earth.", "ok");
       // Only a whole replica knows that a name is absent without asking.
@@ -253,8 +256,6 @@ class RestoreIT {
               assertThat(drill.outcome("tharsis-1", "n" + unasked.next() + ".earth."))
                   .isEqualTo("nxdomain"));
 
-      assertThat(drill.outcome("tharsis-1", "clinic.tharsis.")).isEqualTo("pending");
-      drill.lab().resume("tharsis");
       drill.add("tharsis-1", "reborn.tharsis.");
       drill.awaitAlarm("earth-1", "new-epoch");
       adopt(drill, "earth", "tharsis");
