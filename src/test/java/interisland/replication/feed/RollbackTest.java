@@ -6,6 +6,7 @@ import interisland.base.health.AlarmKind;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
+import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,15 +145,17 @@ class RollbackTest {
 
     Island luna = sea.found("luna", "earth.");
     List<Long> shown = new ArrayList<>();
-    sea.scheduler.runUntil(
+    BooleanSupplier shows =
         () -> {
           Zone zone = luna.zone("earth");
           return zone != null
               && zone.whole()
               && !zone.info().withheld()
               && shown.add(zone.head().sequence());
-        },
-        200_000);
+        };
+    sea.scheduler.runUntil(() -> shows.getAsBoolean() || luna.suffixes.isResumeDue(), 200_000);
+    luna.order(Resume.ALL);
+    sea.scheduler.runUntil(shows, 200_000);
 
     assertThat(shown).containsExactly(20L);
   }
@@ -169,6 +173,7 @@ class RollbackTest {
 
     sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
     assertThat(sea.scheduler.runUntil(luna.suffixes::isResumeDue, 200_000)).isTrue();
+    luna.order(Resume.ALL);
     assertThat(luna.zone("earth").info().withheld()).isTrue();
 
     sea.network.open = (_, _) -> true;
