@@ -25,7 +25,7 @@ record Switches(SortedSet<Name> on, SortedSet<Name> off) {
     while (!above.isRoot() && !on.contains(above) && !off.contains(above)) {
       above = above.parent();
     }
-    return on.contains(above) || off.contains(above) ? on.contains(above) : null;
+    return (on.contains(above) || off.contains(above)) ? on.contains(above) : null;
   }
 
   /** Sets the flag at a name, and below it as far as the next setting. */
