@@ -120,6 +120,11 @@ public record Restoration(
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */
   public Outcome found(Disk disk, Path from, Curves curves) {
+    return found(disk, from, curves, ReplacedSerials.NONE);
+  }
+
+  /** The same, with no zone beginning at or below a serial of the folders that are replaced. */
+  public Outcome found(Disk disk, Path from, Curves curves, ReplacedSerials replaced) {
     Path checkpoint = Salvage.readable(disk, from, new Salvager(island, disk, curves));
     List<Renewed> renewed = new ArrayList<>();
     List<Zone> withheld = new ArrayList<>();
@@ -133,18 +138,19 @@ public record Restoration(
               IslandState state = made.state();
               state.restore(checkpoint, 0, voters);
               check(state);
+              made.ceilings().keep();
               state.found(epoch, time);
               made.feeds().restoring();
               made.suffixes().pause();
               made.directory().restored();
               // The feeds list each zone in the epoch that it has by then.
-              renewed.addAll(RestoredZones.renew(made, leap, serials));
+              renewed.addAll(RestoredZones.renew(made, leap, serials, replaced));
               made.transport().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());
               made.partials().restored();
               made.tickets().restored();
-              made.upstream().compareWhole();
+              made.upstream().restored();
 
               state.finishEntry();
               state.checkpoint(folder).run();

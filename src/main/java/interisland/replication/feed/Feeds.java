@@ -424,7 +424,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Tenures tenures = registry().tenures;
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
         || tenures.isAwaited(name)
-        || (context.directory().awaitsJoins()
+        || (context.suffixes().mayLackCuts()
             && UnknownCuts.doubtedZone(context.editor().snapshot(), name, this::isHidden) != null);
   }
 
@@ -620,8 +620,12 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
       case FeedCommand.ServeStale(String origin) -> {
-        long time = replicas.serveStale(orders.unconfirmed(origin));
-        listeners.forEach(listener -> listener.servedStale(origin, time));
+        Feed feed = orders.unconfirmed(origin);
+        context.suffixes().serveReplicasOf(origin);
+        if (feed.awaitsRecovery()) {
+          long time = replicas.serveStale(feed);
+          listeners.forEach(listener -> listener.servedStale(origin, time));
+        }
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report(String origin) -> reporter.report(registry().follow(origin));
