@@ -10,4 +10,8 @@ Script: `preload_before_whole_copy_keeps_nothing`. Found by the independent chec
 
 **Cause.** By the code: `Partials.keep` lists nothing as the zone is not yet whole, and `EarlyReplies.passOver` lists nothing as it is whole by the reply.
 
-**Open.** No fix was tried. `passOver` could list every name that was asked for, but a reply does not tell a preload from a ticket. Every confirmation of an absent name would then take a row for weeks, and count towards the limit of names.
+**Fixed** after 0.5.0, as the last section says. KC16. No fix was tried. `passOver` could list every name that was asked for, but a reply does not tell a preload from a ticket. Every confirmation of an absent name would then take a row for weeks, and count towards the limit of names.
+
+## The fix
+
+[A wanted name is a stored wish](../wanted-names.md). The tests are `WantedNamesTest.aPreloadThatAWholeCopyOvertakesIsKept` and `KeptAliasesTest.soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn`.

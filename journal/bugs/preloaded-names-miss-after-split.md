@@ -10,4 +10,8 @@ Script: `preloaded_names_miss_after_split`. Found by the independent check of th
 
 **Cause.** `Partials.keep` lists the name under its present apex and sends no request, so the origin has no subscription to move.
 
-**Open.** No fix was tried. The origin moves only the names that it has subscriptions for, and ends those of a whole zone when they change. So the replica would have to move its own rows and ask for them, whenever a zone comes or goes. Repeating the preload after the change should fetch the names; that was not tried.
+**Fixed** after 0.5.0, as the last section says. KC16. No fix was tried. The origin moves only the names that it has subscriptions for, and ends those of a whole zone when they change. So the replica would have to move its own rows and ask for them, whenever a zone comes or goes. Repeating the preload after the change should fetch the names; that was not tried.
+
+## The fix
+
+[A wanted name is a stored wish](../wanted-names.md). The tests are `WantedNamesTest.aNameOfAWholeZoneFollowsASplit` and `aNameOfAWholeZoneFollowsAMerge`.

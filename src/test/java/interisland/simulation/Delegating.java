@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import interisland.dns.Name;
 import interisland.origin.update.Transaction;
-import interisland.ticket.Question;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import java.util.ArrayList;
@@ -19,17 +18,18 @@ import org.xbill.DNS.Type;
 final class Delegating implements Story {
   private static final int MOST_CHILDREN = 8;
 
-  private record Asked(Site site, Question question, String id) {}
-
   private final SideZones zones;
   private final Site home;
   private final Name parent;
   private final List<Name> saved = new ArrayList<>();
-  private final List<Asked> pending = new ArrayList<>();
+  private final Confirmations confirmations;
   private int children;
 
   Delegating(SideZones zones) {
     this.zones = zones;
+    confirmations =
+        new Confirmations(
+            zones, Type.DS, Answer.Status.NODATA, Invariant.CONFIRMED_DS_IS_NOT_DENIED);
     home = zones.pick(zones.world.sites());
     parent = SideZones.name("signed", home);
   }
@@ -55,7 +55,7 @@ final class Delegating implements Story {
           if (result.refusal() == null) {
             saved.add(child);
             var _ = zones.require(home, child, 1);
-            zones.world.sites().forEach(site -> confirm(site, child));
+            zones.world.sites().forEach(site -> confirmations.confirm(site, child));
           }
         });
   }
@@ -65,65 +65,18 @@ final class Delegating implements Story {
     if (saved.isEmpty() || zones.random.nextInt(8) == 0) {
       order();
     } else {
-      confirm(zones.pick(zones.world.sites()), saved.getLast());
+      confirmations.confirm(zones.pick(zones.world.sites()), saved.getLast());
     }
     collect();
-  }
-
-  private void confirm(Site site, Name child) {
-    Machine machine = zones.desk(site).orElse(null);
-    if (machine == null) {
-      return;
-    }
-    Question question = new Question(child, Type.DS, true);
-    zones.referee.expect(
-        machine,
-        machine.gateway().fence().read(),
-        view -> {
-          Answer answer = Hosts.lookUp(machine, view.zones(), question);
-          if (question.isMissedBy(answer, site.name())) {
-            zones.referee.expect(
-                machine,
-                machine.gateway().desk().issue(SideZones.HOST, child, Type.DS, true),
-                ticket -> pending.add(new Asked(site, question, ticket.id())));
-          } else {
-            judge(machine, answer);
-          }
-        });
   }
 
   @Override
   public void collect() {
-    for (Asked asked : pending.stream().distinct().toList()) {
-      zones.desk(asked.site).ifPresent(machine -> fetch(machine, asked));
-    }
-  }
-
-  private void fetch(Machine machine, Asked asked) {
-    zones.referee.expect(
-        machine,
-        machine.gateway().counter().ticket(asked.id),
-        collected -> {
-          var slip = collected.slips().getFirst();
-          if (slip.seq() != 0 && pending.removeIf(asked::equals) && !slip.homeless()) {
-            judge(machine, Hosts.lookUp(machine, collected.zones(), asked.question));
-          }
-        });
-  }
-
-  private void judge(Machine machine, Answer answer) {
-    zones.referee.require(
-        answer.status() != Answer.Status.NODATA || zones.hasRestored(),
-        Invariant.CONFIRMED_DS_IS_NOT_DENIED,
-        () -> machine + " confirms that " + answer.last() + " has no DS set");
+    confirmations.collect();
   }
 
   @Override
   public Optional<String> owed() {
-    collect();
-    return pending.stream()
-        .filter(_ -> !zones.hasRestored())
-        .findFirst()
-        .map(asked -> asked + " is never answered");
+    return confirmations.owed();
   }
 }

@@ -4,6 +4,7 @@ import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.model.FeedCommand;
@@ -64,6 +65,7 @@ final class ForkedZones implements Story {
   private final Set<Name> relistedSince = new HashSet<>();
   private final Map<Replica, Sighting> sightings = new LinkedHashMap<>();
   private final Map<Site, Bars.Place> looked = new HashMap<>();
+  private final Set<Replica> preloaded = new HashSet<>();
   private Phase phase = Phase.COMMON;
   private long originEpoch;
   private int serial = 1;
@@ -134,6 +136,20 @@ final class ForkedZones implements Story {
     } else {
       zones.askAnywhere(www(apex));
     }
+    if (phase == Phase.KEPT) {
+      sightings.keySet().stream().filter(preloaded::add).findFirst().ifPresent(this::preload);
+    }
+  }
+
+  /** Has an island that holds a lost version ask, in bulk, for a name of the kept branch. */
+  private void preload(Replica replica) {
+    Name name = kept(replica.apex);
+    zones.write(origin, replica.apex, zones.newAddress(name), () -> {});
+    zones.order(replica.site, new OutsideCommand.Preload(List.of(name)));
+  }
+
+  private static Name kept(Name apex) {
+    return Workload.below("kept", apex);
   }
 
   private boolean isFree(Name apex) {
@@ -186,6 +202,11 @@ final class ForkedZones implements Story {
       Zone zone = view.zones().get(apex);
       Sighting last = sightings.get(replica);
       if (zone != null && isLost(zone)) {
+        Verdict kept = zone.verdict(kept(apex));
+        zones.referee.require(
+            kept == null || kept.records().isEmpty(),
+            Invariant.BRANCHES_ARE_NOT_MIXED,
+            () -> site.name() + " holds names of both branches of " + apex);
         sightings.put(replica, new Sighting(place.epoch(), zone.whole()));
       } else if (last != null && mayLetGo(island, apex, last)) {
         sightings.remove(replica);

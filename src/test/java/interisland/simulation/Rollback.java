@@ -78,6 +78,7 @@ final class Rollback {
     trial.referee.judgeOnly(
         EnumSet.of(
             Invariant.FORGOTTEN_IS_NOT_REMOVED,
+            Invariant.BRANCHES_ARE_NOT_MIXED,
             Invariant.RESTORE_PASSES_EVERY_SERIAL,
             Invariant.LOAD_UNDOES_NO_UPDATE,
             Invariant.RESTORED_STAYS_SHUT,

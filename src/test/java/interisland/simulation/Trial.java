@@ -100,6 +100,10 @@ final class Trial {
         stories.add(story.get());
       }
     }
+    SplittableRandom forConfirming = new SplittableRandom(~seed);
+    if (forConfirming.nextInt(STORY_ODDS) == 0) {
+      stories.add(new Confirming(new SideZones(this, forConfirming)));
+    }
     SplittableRandom forCovering = new SplittableRandom(seed).split().split().split();
     if (forCovering.nextInt(STORY_ODDS) == 0) {
       stories.add(new Covering(new SideZones(this, forCovering)));

@@ -81,6 +81,9 @@ public final class NameRoutes implements RouteGroup {
       dropped += names.size();
       next = some.next();
     } while (next != null);
+    for (boolean more = !choice.onlyAbsent(); more; ) {
+      more = orders.give(new PartialCommand.DropWishes(choice.under()));
+    }
     call.json(200, Map.of("dropped", dropped));
   }
 

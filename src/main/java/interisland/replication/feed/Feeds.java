@@ -51,7 +51,6 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.zone.Head;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -205,13 +204,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
 
     @Override
-    public List<Name> namesToKeep(String origin, Name apex) {
-      return listeners.stream().flatMap(each -> each.namesToKeep(origin, apex).stream()).toList();
-    }
-
-    @Override
-    public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
-      listeners.forEach(listener -> listener.namesKept(origin, apex, verdicts));
+    public void turnedPartial(Zones before, Name apex) {
+      listeners.forEach(listener -> listener.turnedPartial(before, apex));
     }
 
     @Override

@@ -34,7 +34,6 @@ import interisland.replication.partial.wire.Turn;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Claim;
 import interisland.zone.Head;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -46,7 +45,6 @@ import interisland.zone.lookup.Outlines;
 import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +64,8 @@ public final class Partials implements StateModule<PartialCommand> {
   private final Subscriptions subscriptions;
   private final Asking asking;
   private final Answering answering;
+  private final Keeper keeper;
+  private final KeeperWalk walk;
   private final LeaderTask marking;
   private final LeaderTask following;
   private final Outlines outlines = new Outlines();
@@ -88,20 +88,14 @@ public final class Partials implements StateModule<PartialCommand> {
           @Override
           public void turningPartial(String origin, List<Name> apexes) {
             if (apexes.size() > 1) {
-              KeptNames.targets(replica.zones().snapshot(), apexes, holdings::namesIn)
-                  .forEach(target -> listAsHeld(target, origin));
+              Zones zones = replica.zones().snapshot();
+              apexes.forEach(apex -> keeper.listNeeds(zones, apex));
             }
           }
 
           @Override
-          public List<Name> namesToKeep(String origin, Name apex) {
-            return KeptNames.of(replica.zones().snapshot(), apex, holdings.namesIn(apex));
-          }
-
-          @Override
-          public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
-            verdicts.keySet().forEach(name -> listAsHeld(new HeldName(apex, name), origin));
-            asking.namesKept(origin, apex, verdicts);
+          public void turnedPartial(Zones before, Name apex) {
+            keepNames(before, apex);
           }
 
           @Override
@@ -112,6 +106,7 @@ public final class Partials implements StateModule<PartialCommand> {
           @Override
           public void suffixesMoved() {
             asking.suffixesMoved();
+            keeper.zoneChanged(Name.ROOT);
           }
 
           @Override
@@ -139,6 +134,9 @@ public final class Partials implements StateModule<PartialCommand> {
     subscriptions = new Subscriptions(replica, ledger, lists, () -> resolver);
     asking = new Asking(replica, transport, lists, holdings, new Broadcast());
     answering = new Answering(replica, transport, subscriptions);
+    keeper = new Keeper(replica, this, holdings, asking.expiry);
+    walk = new KeeperWalk(replica, keeper);
+    listeners.add(keeper);
     marking =
         new LeaderTask(
             replica,
@@ -158,10 +156,12 @@ public final class Partials implements StateModule<PartialCommand> {
         });
   }
 
-  private void listAsHeld(HeldName held, String origin) {
-    if (holdings.get(held) == null) {
-      holdings.put(held, origin, replica.elapsed());
-    }
+  /**
+   * Gives a replica that was whole its wanted names. They go one by one, as they may be millions.
+   */
+  private void keepNames(Zones before, Name apex) {
+    keeper.listNeeds(before, apex);
+    asking.keepNames(requireNonNull(before.get(apex)));
   }
 
   /**
@@ -261,6 +261,11 @@ public final class Partials implements StateModule<PartialCommand> {
     return Fetch.of(island, asking.origin(island).ask(name, turn, newWaiter));
   }
 
+  /** As {@link #want(Name, int, boolean)}, for a name that no host waits for. */
+  @Nullable Fetch wantAgain(Name name, int type, Turn turn) {
+    return want(name, type, false, turn, false);
+  }
+
   /** Looks a name up as every member of the island does, for a command. */
   public Answer lookUp(Name name, int type) {
     return Lookup.answer(replica.zones().snapshot(), name, type, replica.time());
@@ -316,15 +321,12 @@ public final class Partials implements StateModule<PartialCommand> {
     asking.expiry.reportUse(new HeldName(apex, name));
   }
 
-  /** Lists an answer's names in whole replicas as held, so that they stay if those turn partial. */
+  /**
+   * Has a preloaded name held from now on, with all that it needs, whatever becomes of its zone.
+   * The caller must {@link #want} the name that this answer misses.
+   */
   public void keep(Answer answer) {
-    Zones zones = replica.zones().snapshot();
-    for (Name name : answer.chain()) {
-      Zone zone = zones.enclosing(name);
-      if (zone != null && zone.whole() && !zone.info().origin().equals(replica.island())) {
-        listAsHeld(new HeldName(zone.apex(), name), zone.info().origin());
-      }
-    }
+    keeper.preload(answer);
   }
 
   /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
@@ -476,6 +478,10 @@ public final class Partials implements StateModule<PartialCommand> {
       case PartialCommand.Mark _ -> subscriptions.markMore();
       case PartialCommand.Drop drop ->
           holdings.forEach(drop.names(), holding -> letGo(holding, true));
+      case PartialCommand.DropWishes(Name under) -> {
+        return keeper.dropWishes(under);
+      }
+      case PartialCommand.Keep keep -> keeper.apply(keep);
       case PartialCommand.SetOverride(Name name, List<Rr> records) -> {
         int serial = new SerialLimits(replica).nextOfOverrides();
         FormerOverrides.note(replica, name);
@@ -528,6 +534,7 @@ public final class Partials implements StateModule<PartialCommand> {
   public void lead() {
     marking.lead();
     following.lead();
+    walk.step();
     asking.lead();
     answering.lead();
   }

@@ -54,13 +54,18 @@ public final class Delegations {
         || LocalZones.covers(Name.ROOT, name)) {
       return null;
     }
-    return root.soa() == null || isResolvers(root) ? root : null;
+    return mayBeResolvers(root) ? root : null;
   }
 
   /** Whether the zone's SOA shows that a recursive resolver fills it. */
   public static boolean isResolvers(Zone zone) {
     Rr soa = zone.soa();
     return soa != null && isResolvers(soa);
+  }
+
+  /** As {@link #isResolvers(Zone)}, or the zone is a root that has had no reply yet. */
+  public static boolean mayBeResolvers(Zone zone) {
+    return zone.soa() == null ? zone.apex().isRoot() : isResolvers(zone);
   }
 
   public static boolean isResolvers(Rr soa) {

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
@@ -104,13 +103,12 @@ class KeptAliasesTest {
   }
 
   @Test
-  @KnownBug("moved-alias-into-another-zone")
   void soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn() {
     edit(List.of(FIRST), "al.earth. 60 IN CNAME host0.lib.earth.");
     sea.network.open = (_, _) -> false;
     mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("lib.earth.")));
     sea.run(70_000);
-    assertThat(answer().status()).as("moved-alias-into-another-zone").isEqualTo(Status.OK);
+    assertThat(answer().status()).isEqualTo(Status.OK);
   }
 
   private void turnPartialInABlackout() {

@@ -112,7 +112,7 @@ class NamesInUseTest {
       use("b.earth");
       pass(7);
     }
-    assertThat(new Holdings(mars.replica.state.store()).namesIn(Name.of("earth")))
+    assertThat(PartialRows.namesIn(mars.replica.state.store(), Name.of("earth")))
         .containsExactly(Name.of("b.earth"));
   }
 

@@ -2,12 +2,14 @@ package interisland.replication.partial;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Page;
+import interisland.base.store.Store;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -69,5 +71,11 @@ public final class PartialRows {
           }
         });
     return found;
+  }
+
+  static List<Name> namesIn(Store store, Name apex) {
+    List<Name> names = new ArrayList<>();
+    new Holdings(store).forEachIn(apex, holding -> names.add(holding.held().name()));
+    return names;
   }
 }

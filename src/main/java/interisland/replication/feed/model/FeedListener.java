@@ -1,9 +1,8 @@
 package interisland.replication.feed.model;
 
 import interisland.dns.Name;
-import interisland.zone.Verdict;
+import interisland.zone.Zones;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Hears, while a command is applied, of changes to other islands' zones that are no transactions.
@@ -15,13 +14,8 @@ public interface FeedListener {
   /** These whole replicas are about to turn partial together, and may keep names. */
   default void turningPartial(String origin, List<Name> apexes) {}
 
-  /** The names that a whole replica should go on answering once it is partial. */
-  default List<Name> namesToKeep(String origin, Name apex) {
-    return List.of();
-  }
-
-  /** A replica has become partial, with these verdicts and the head that it had. */
-  default void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {}
+  /** A replica that was whole in these zones is now partial and empty, and may keep their names. */
+  default void turnedPartial(Zones before, Name apex) {}
 
   /** Whether the origin may have gone back, and has yet to confirm a partial replica's head. */
   default boolean isSuspect(String origin, Name apex) {

@@ -3,7 +3,6 @@ package interisland.replication.feed.registry;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.Floors;
@@ -11,16 +10,13 @@ import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Head;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
-import interisland.zone.lookup.ProvedVerdicts;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -195,27 +191,15 @@ public final class Replicas {
     boolean adopted = feed.forks.hasNumber(listing.id());
     boolean keeps = keepsNames(feed, listing);
     letGo(feed, listing);
-    Zone whole = requireNonNull(context.zone(apex));
-    Head head = whole.head();
-    ZoneInfo info = whole.info();
-    Rr soa = whole.soa();
-    Map<Name, Verdict> kept = new LinkedHashMap<>();
-    if (keeps) {
-      listener
-          .namesToKeep(feed.origin, apex)
-          .forEach(name -> kept.put(name, requireNonNull(ProvedVerdicts.of(whole, name))));
-    }
+    Zones before = context.editor().snapshot();
+    Head head = requireNonNull(before.get(apex)).head();
     empty(feed, listing, followed && !adopted ? head.sequence() : 0);
     if (adopted) {
       adopt(feed, apex);
       return;
     }
-    if (!kept.isEmpty()
-        && requireNonNull(context.zone(apex)).head().sequence() == head.sequence()) {
-      kept.forEach((name, verdict) -> context.editor().hold(apex, name, verdict));
-      context.editor().advance(apex, requireNonNull(soa), head);
-      context.editor().setInfo(apex, info);
-      listener.namesKept(feed.origin, apex, kept);
+    if (keeps && requireNonNull(context.zone(apex)).head().sequence() == head.sequence()) {
+      listener.turnedPartial(before, apex);
     }
     listener.zoneChanged(apex);
   }

@@ -1,5 +1,7 @@
 package interisland.replication.partial.ask;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Stalls;
@@ -11,15 +13,18 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -195,8 +200,24 @@ public final class Asking {
     }
   }
 
-  public void namesKept(String island, Name apex, Map<Name, Verdict> verdicts) {
-    recovery.namesKept(origin(island), apex, verdicts);
+  /** Fills an emptied replica with the held names of this whole one. */
+  public void keepNames(Zone whole) {
+    Name apex = whole.apex();
+    if (!holdings.anyIn(apex)) {
+      return;
+    }
+    LongAdder digest = new LongAdder();
+    holdings.forEachIn(
+        apex,
+        holding -> {
+          Name name = holding.held().name();
+          Verdict verdict = requireNonNull(ProvedVerdicts.of(whole, name));
+          replica.zones().hold(apex, name, verdict);
+          digest.add(ReplySection.digest(apex, name, verdict));
+        });
+    replica.zones().advance(apex, requireNonNull(whole.soa()), whole.head());
+    replica.zones().setInfo(apex, whole.info());
+    recovery.namesKept(origin(whole.info().origin()), apex, digest.sum());
   }
 
   public boolean isSuspect(String island, Name apex) {

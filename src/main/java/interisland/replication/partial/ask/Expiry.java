@@ -59,16 +59,13 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
     if (holding != null && holding.stage() == Stage.IDLE) {
       holdings.setStage(holding, Stage.TOLD);
     }
-    return holding == null || holding.stage() != Stage.RECALLED || !isFetched(origin, held);
+    return holding == null || !holding.stage().isRecalled() || !isFetched(origin, held);
   }
 
   /** Tells the origin that a name is in use, unless the island is letting go of it. */
   public void reportUse(HeldName held) {
     Holding holding = holdings.get(held);
-    if (holding == null
-        || holding.origin().equals(replica.island())
-        || holding.stage().isLeaving()
-        || holding.stage() == Stage.ORDERED) {
+    if (holding == null || holding.origin().equals(replica.island()) || !holding.isWanted()) {
       return;
     }
     Origin origin = origins.apply(holding.origin());
@@ -78,24 +75,53 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   }
 
   public void use(HeldName held) {
+    use(held, replica.elapsed());
+  }
+
+  /** Notes a use at this elapsed time. */
+  public void use(HeldName held, long usedAt) {
     Holding holding = holdings.get(held);
-    long now = replica.elapsed();
-    if (holding == null || !holding.isUseNews(now)) {
+    if (holding == null || !holding.isUseNews(replica.elapsed())) {
       return;
     }
     if (holding.stage() == Stage.TOLD) {
       origins.apply(holding.origin()).follow(held.name());
-    }
-    if (holding.stage().isLeaving()) {
+      holdings.setStage(holding, Stage.RETURNING);
+    } else if (holding.stage() == Stage.IDLE) {
       holdings.setStage(holding, Stage.RECALLED);
     }
-    holdings.put(held, holding.origin(), now);
+    holdings.put(held, holding.origin(), usedAt);
+  }
+
+  /** A use on an operator's order, which takes back an earlier order to drop the name too. */
+  public void recall(HeldName held) {
+    Holding holding = holdings.get(held);
+    if (holding != null && holding.stage() == Stage.ORDERED) {
+      holdings.setStage(holding, Stage.RECALLED);
+      // The request to forget it may have left.
+      origins.apply(holding.origin()).follow(held.name());
+    }
+    use(held);
+  }
+
+  /** A reply has dropped the name. Unless this island let go of it, it is to come again. */
+  void lost(HeldName held) {
+    Holding holding = holdings.get(held);
+    Wishes wishes = new Wishes(replica.store());
+    if (holding != null
+        && holding.isWanted()
+        && holding.stage() != Stage.RETURNING
+        && wishes.get(held.name()) == null) {
+      wishes.put(new Wishes.Wish(held.name(), Type.A, holding.usedAt(), false));
+    }
+    holdings.remove(held);
   }
 
   /** The origin has sent a name that was asked for, so it expires like any newly fetched one. */
   void fetched(HeldName held) {
     Holding holding = holdings.get(held);
-    if (holding != null && holding.stage() == Stage.ORDERED) {
+    if (holding != null
+        && (holding.stage() == Stage.ORDERED || holding.stage() == Stage.RETURNING)) {
       holdings.setStage(holding, Stage.HELD);
     }
     use(held);

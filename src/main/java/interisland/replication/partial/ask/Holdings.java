@@ -8,7 +8,6 @@ import interisland.dns.Name;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.zone.ZoneRules;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,13 @@ public final class Holdings {
     /** The name has been used since, so no request to forget it may leave. */
     RECALLED,
     /** An operator has dropped the name, which neither idleness nor a use changes. */
-    ORDERED;
+    ORDERED,
+    /** The name has been used since the origin was told, so it will be dropped and sent again. */
+    RETURNING;
+
+    boolean isRecalled() {
+      return this == RECALLED || this == RETURNING;
+    }
 
     boolean isLeaving() {
       return this == IDLE || this == TOLD;
@@ -69,6 +74,11 @@ public final class Holdings {
     private byte[] value() {
       ByteWriter out = new ByteWriter().varint(usedAt).text(origin);
       return (stage == Stage.HELD ? out : out.u8(stage.ordinal())).toBytes();
+    }
+
+    /** Whether no step has been taken to let go of the name, or it has been taken back. */
+    public boolean isWanted() {
+      return stage == Stage.HELD || stage.isRecalled();
     }
 
     /** Whether a use at this time is worth a write. */
@@ -157,10 +167,9 @@ public final class Holdings {
         });
   }
 
-  public List<Name> namesIn(Name apex) {
-    List<Name> names = new ArrayList<>();
-    Page.walk(store, prefix(apex), row -> names.add(Holding.of(row).held().name()));
-    return names;
+  /** Visits a zone's rows, in bounded memory. The visitor may write. */
+  public void forEachIn(Name apex, Consumer<Holding> visitor) {
+    Page.walk(store, prefix(apex), row -> visitor.accept(Holding.of(row)));
   }
 
   boolean anyIn(Name apex) {

@@ -14,7 +14,6 @@ import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.RequestCounts;
 import interisland.replication.partial.wire.ZoneLists;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.util.Comparator;
@@ -230,16 +229,12 @@ final class Recovery {
   }
 
   /**
-   * A whole replica has become partial, and has kept these names. Their subscriptions may have
-   * ended, and the origin's replies may be at another serial.
+   * A whole replica has become partial, and has kept names with this digest. Their subscriptions
+   * may have ended, and the origin's replies may be at another serial.
    */
-  void namesKept(Origin origin, Name apex, Map<Name, Verdict> verdicts) {
+  void namesKept(Origin origin, Name apex, long digest) {
     drafts.remove(apex);
-    drafts.setDigest(
-        apex,
-        verdicts.entrySet().stream()
-            .mapToLong(each -> ReplySection.digest(apex, each.getKey(), each.getValue()))
-            .sum());
+    drafts.setDigest(apex, digest);
     replica.store().delete(origin.aheadKey(apex));
     repairs.overtaken(origin, apex);
     again.begin(origin, Scope.HELD, apex);

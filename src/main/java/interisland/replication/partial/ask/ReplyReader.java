@@ -28,6 +28,7 @@ import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Overrides;
 import java.util.List;
 import java.util.function.Consumer;
@@ -524,6 +525,11 @@ final class ReplyReader {
       HeldName held = new HeldName(part.apex(), item.name());
       if (item.verdict() == null) {
         origin.voidLateReplies(item.name());
+        if (end instanceof Seal seal && Delegations.isResolvers(seal.soa())) {
+          holdings.remove(held); // asking again would push out another name
+        } else {
+          expiry.lost(held);
+        }
       }
       if (end instanceof Seal) {
         note(
@@ -532,7 +538,7 @@ final class ReplyReader {
             item,
             item.verdict() != null && !item.asked() && holdings.get(held) == null);
       } else {
-        holdings.remove(held);
+        expiry.lost(held);
         if (item.asked()) {
           settle(origin, item.name(), Arrival.OTHER);
         }
@@ -541,9 +547,7 @@ final class ReplyReader {
   }
 
   private void note(Origin origin, HeldName held, Item item, boolean added) {
-    if (item.verdict() == null) {
-      holdings.remove(held);
-    } else if (added || item.asked()) {
+    if (item.verdict() != null && (added || item.asked())) {
       boolean settled = holdings.put(held, origin.island, replica.elapsed());
       if (item.asked() && !settled) {
         expiry.fetched(held);

@@ -11,6 +11,8 @@ import interisland.replication.partial.wire.Comparison;
 import interisland.replication.partial.wire.Comparison.Finding;
 import interisland.replication.partial.wire.LateReply;
 import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.ProofNames;
 import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
@@ -23,8 +25,10 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +80,7 @@ public final class ReplyWriter {
   private final List<ReplySection> moving = new ArrayList<>();
   private final List<ReplySection> borders = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
+  private final Set<Name> proved = new HashSet<>();
   private int work;
   private int bytes;
 
@@ -321,7 +326,8 @@ public final class ReplyWriter {
     }
     end(subscription, state);
     NameRequest.Kind kind = state.owed() ? NameRequest.Kind.ASK : NameRequest.Kind.FOLLOW;
-    subscriber.asked.add(NameRequest.of(kind, subscription.name(), Turn.LAST));
+    // The name's new verdict goes with its drop, and not behind the other requests.
+    serve(NameRequest.of(kind, subscription.name(), Turn.LAST));
   }
 
   /** Sends the name's verdict if it was asked for, or is not the one last sent. */
@@ -391,15 +397,19 @@ public final class ReplyWriter {
     }
   }
 
-  /**
-   * A signed zone's apex goes along with any of its names. It has the keys and the SOA's
-   * signatures, and brings the DS set and the keys of an own zone above.
-   */
+  /** A zone's {@link ProofNames} go along with any of its names, unless a feed brings them. */
   private void sendKeys(Zone zone) {
-    if (zone.signing() != null
-        && subscriptions.watches.get(subscription(zone.apex(), zone.apex())) == null) {
-      work++;
-      subscribe(zone.apex(), false, null, 0);
+    if (!proved.add(zone.apex())) {
+      return;
+    }
+    for (HeldName proof :
+        ProofNames.of(
+            zone, zone.apex(), name -> finder.of(name).stream().findFirst().orElse(null))) {
+      if (subscriptions.watches.get(subscription(proof.apex(), proof.name())) == null
+          && !subscriptions.lists.isHeldWhole(proof.apex(), subscriber.island)) {
+        work++;
+        subscribe(proof.name(), false, null, 0);
+      }
     }
   }
 

@@ -79,7 +79,13 @@ public enum PartialTable {
   /** Asking: origin, to nothing. Our restore has yet to restart the streams with it. */
   RESTORED(42),
   /** Asking: a queue for each origin; see {@link ReplyTrail}. */
-  REPLY_TRAIL(43);
+  REPLY_TRAIL(43),
+  /** Asking: a name's tree key, to its wish; see {@link Wishes}. */
+  WISHES(44),
+  /** Asking: a name's tree key, to how often its wish has been asked for. */
+  WISH_TRIES(45),
+  /** Asking: how many wishes there are. */
+  WISH_COUNT(46);
 
   private final int code;
 
