@@ -312,6 +312,7 @@ public final class Replicas {
       } else {
         context.editor().remove(apex);
       }
+      claims.get().replicaGone(apex);
       listener.zoneChanged(apex);
     }
   }
