@@ -99,13 +99,19 @@ final class Keeper implements PartialListener {
     for (Need need : Need.allOf(zones, held.name())) {
       stepFor(zones, need, holding.usedAt()).ifPresent(steps::add);
     }
+if (home.whole()) { stepForTarget(holding).ifPresent(steps::add); }
     if (isStranded(zones, held, home)) {
       steps.add(() -> holdings.remove(held));
     }
     return steps;
   }
 
-  /** What a whole replica lacks of the zones above it. */
+  /** A feed brings no target along with an alias, so even one that a resolver has is asked for. */
+private Optional<Runnable> stepForTarget(Holding alias) {
+Answer answer = partials.outline(alias.held().name(), Type.A);
+return answer.missesTarget() && wishes.get(answer.last()) == null ? Optional.of(() -> wishes.put(new Wish(answer.last(), Type.A, alias.usedAt(), false))) : Optional.empty(); }
+
+/** What a whole replica lacks of the zones above it. */
   List<Runnable> stepsForZone(Name apex) {
     Zones zones = replica.zones().snapshot();
     Zone zone = zones.get(apex);
@@ -120,7 +126,8 @@ final class Keeper implements PartialListener {
 
   Optional<Runnable> stepFor(Wish wish) {
     Name name = wish.name();
-    if (isMet(wish)) {
+if (wishes.tries(name) == Wishes.MAX_TRIES && mayGiveWay(name)) { return isIdle(wish.usedAt()) ? Optional.of(() -> wishes.remove(name)) : Optional.empty(); }
+if (isMet(wish)) {
       return Optional.of(() -> fulfil(wish));
     }
     Zones zones = replica.zones().snapshot();
@@ -211,6 +218,10 @@ final class Keeper implements PartialListener {
 
   /** Ends a wish. An operator's passes on to its alias's target, even if a resolver has that. */
   private void fulfil(Wish wish) {
+if (!wish.ordered() && mayGiveWay(wish.name())) {
+// The row stays, so that the name is not wished for again once it has been pushed out.
+wishes.setTries(wish.name(), Wishes.MAX_TRIES);
+return; }
     long usedAt = wish.ordered() ? replica.elapsed() : wish.usedAt();
     wishes.remove(wish.name());
     listNeeds(replica.zones().snapshot(), wish.name(), usedAt);
@@ -220,7 +231,9 @@ final class Keeper implements PartialListener {
     }
   }
 
-  /** False for a name of an own resolver, which keeps its own list. */
+  private boolean mayGiveWay(Name name) { Zone source = Misses.source(replica.zones().snapshot(), name); return source != null && Delegations.isResolvers(source); }
+
+/** False for a name of an own resolver, which keeps its own list. */
   private boolean comesFromAbroad(Name name) {
     Zone source = Misses.source(replica.zones().snapshot(), name);
     return source == null || source.whole() || !source.info().origin().equals(replica.island());

@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.zone.lookup.Delegations;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -326,8 +327,14 @@ public final class Partials implements StateModule<PartialCommand> {
    * The caller must {@link #want} the name that this answer misses.
    */
   public void keep(Answer answer) {
-    keeper.preload(answer);
-  }
+    keeper.preload(answer); answer.chain().forEach(this::rankAsOrdered); }
+
+/** Tells the resolver that has a held name, if one does, to push it out last. */
+private void rankAsOrdered(Name name) {
+Zone zone = Misses.source(replica.zones().snapshot(), name);
+if (zone == null || !Delegations.isResolvers(zone) || zone.verdict(name) == null) { return; }
+if (zone.info().origin().equals(replica.island())) { var _ = resolver.wanted(zone.apex(), name, Turn.ORDERED); }
+else { asking.expiry.reportOrder(zone.info().origin(), name); } }
 
   /** Tells that these verdicts of an own partial zone have changed, and its SOA with them. */
   public void changed(Name apex, List<Name> names) {

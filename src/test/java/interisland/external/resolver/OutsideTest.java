@@ -1154,4 +1154,31 @@ class OutsideTest {
 
     assertThat(mars.records("www.earth.")).hasSize(3);
   }
+
+@ParameterizedTest @ValueSource(booleans = {false, true})
+void aNameThatIsPreloadedAfterItsFirstUseIsNotPushedOut(boolean abroad) {
+Island island = abroad ? mars : earth;
+Name name = Name.of("www.earth.");
+open(1);
+island.replica.entry(() -> island.partials.want(name, Type.A, false, Turn.of(1, 1_000_000)));
+world.scheduler.runFor(15_000);
+island.replica.entry(() -> island.partials.keep(island.lookUp("www.earth.")));
+world.settle();
+
+fetch(island, "other.earth.");
+
+assertThat(island.records("www.earth.")).hasSize(1); }
+
+@Test void theOutsideTargetOfAWholeZonesHeldAliasIsAskedForOnce() {
+earth.create("shop.earth.", "www.shop.earth. 60 IN A 10.0.0.1");
+mars.copy(earth, "shop.earth.");
+fetch(mars, "www.earth.");
+mars.replica.entry(() -> mars.partials.keep(mars.lookUp("www.shop.earth.")));
+earth.edit("shop.earth.", "-www.shop.earth. 60 IN A 10.0.0.1", "+www.shop.earth. 60 IN CNAME other.earth.");
+mars.copy(earth, "shop.earth.");
+world.scheduler.runFor(15_000);
+assertThat(status("www.shop.earth.", Type.A)).isEqualTo(Status.OK);
+
+var target = new PartialCommand.HeldName(APEX, Name.of("other.earth."));
+mars.replica.entry(() -> mars.partials.apply(new PartialCommand.Drop(List.of(target)))); world.scheduler.runFor(15_000); assertThat(status("other.earth.", Type.A)).isEqualTo(Status.MISS); }
 }

@@ -275,15 +275,19 @@ class BranchesTest {
     }
     ceres.restart();
     sea.network.open = (_, _) -> true;
-    sea.run(200_000);
-    if (madeAfterRollback >= 0) {
-      assertThat(status(ceres)).isEqualTo(Status.MISS);
-      assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
-      earth.edit(ZONE);
-      sea.run(70_000);
-      assertThat(status(ceres)).isEqualTo(Status.MISS);
-      assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
-      ceres.order(new FeedCommand.Adopt("earth"));
+    sea.run(200_000); if (madeAfterRollback >= 0) {
+assertThat(status(ceres)).isEqualTo(Status.MISS);
+assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
+earth.edit(ZONE); sea.run(70_000);
+assertThat(status(ceres)).isEqualTo(Status.MISS);
+assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
+ceres.order(new FeedCommand.Adopt("earth")); }
+if (madeAfterRollback == 0) {
+// The kept branch has other records at the very serial that the names showed.
+sea.run(70_000);
+assertThat(status(ceres)).isEqualTo(Status.MISS);
+assertThat(ceres.alarms()).singleElement().asString().startsWith("older-serial");
+earth.edit(ZONE);
     }
     sea.awaitEqual(ZONE, earth, ceres);
     sea.run(2000);

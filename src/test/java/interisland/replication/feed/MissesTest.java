@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.KnownBug;
 import static interisland.ticket.Island.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -295,4 +296,13 @@ class MissesTest {
     assertThat(ask("host1.shop.earth").status())
         .isEqualTo(same ? Answer.Status.OK : Answer.Status.MISS);
   }
+
+@Test @KnownBug("KO5")
+void aHeldNameStaysAsACopyLandsThatIsBehindIt() { earth.edit("earth", 100, 10, 250); sea.run(70_000);
+sea.network.damage = message -> { sea.network.notBeforeNanos = message.channel() != Transport.Channel.REPLY ? mars.replica.state.loop().nanos() + 5_000_000_000L : 0; return message; };
+mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+assertThat(sea.scheduler.runUntil(() -> sea.network.sent.stream().anyMatch(sent -> sent.channel() == Transport.Channel.COPY), 60_000)).isTrue();
+sea.run(2000); earth.edit("earth");
+
+assertThat(sea.scheduler.runUntil(() -> serial() == -1, 30_000)).as("KO5").isFalse(); }
 }

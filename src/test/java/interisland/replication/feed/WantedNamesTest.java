@@ -109,9 +109,7 @@ class WantedNamesTest {
   @Test
   void aNameThatNobodyCanBeAskedForYetIsAskedForLater() {
     earth.add("lab.earth.", 3);
-    subscribe("lab.earth.");
-    sea.network.open = (from, to) -> !from.equals("luna") && !to.equals("luna");
-    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("lab.earth.")));
+    preload(HOST, "host1.luna."); contact(); sea.network.open = (from, to) -> !from.equals("luna") && !to.equals("luna");
     sea.offer("lab.earth.", "luna");
     contact();
     assertThat(Misses.isAwaited(mars.zones(), Name.of("host1.lab.earth."))).isTrue();

@@ -1,5 +1,6 @@
 package interisland.replication.partial.ask;
 
+import interisland.replication.partial.wire.Turn;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings.Holding;
@@ -74,7 +75,12 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
     }
   }
 
-  public void use(HeldName held) {
+  /** Tells the origin that a held name was preloaded. Repeats in a blackout cannot pile up. */
+public void reportOrder(String island, Name name) {
+Origin origin = origins.apply(island);
+if (origin.unsent.size() < MAX_QUEUE_FOR_REPORTS + holdings.count.get()) { origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.ORDERED)); } }
+
+public void use(HeldName held) {
     use(held, replica.elapsed());
   }
 

@@ -205,11 +205,15 @@ public final class ReplyWriter {
       case FOLLOW -> {
         resolver.used(request.name());
         subscribe(request.name(), false, null, 0);
+if (request.turn().equals(Turn.ORDERED)) { rankAsOrdered(request.name()); }
       }
     }
   }
 
-  private void park(NameRequest request) {
+  private void rankAsOrdered(Name name) {
+for (Zone zone : finder.of(name)) { if (!zone.whole() && zone.verdict(name) != null) { var _ = resolver.wanted(zone.apex(), name, Turn.ORDERED); } } }
+
+private void park(NameRequest request) {
     subscriber.parked.add(request, subscriptions.lists.closedVersion());
   }
 
