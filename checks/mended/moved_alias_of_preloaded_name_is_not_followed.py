@@ -9,7 +9,7 @@ With --control Mars holds earth. name by name.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 
 from reports_rig import *
-from clients_rig import Resolver, RESOLVER, errors, get
+from clients_rig import Resolver, RESOLVER, errors
 
 resolver = Resolver(ttl=300)
 resolver.records = {

@@ -10,7 +10,7 @@ With --control no host has used the name before it is preloaded.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 
 from reports_rig import *
-from clients_rig import Resolver, RESOLVER, errors, get
+from clients_rig import Resolver, RESOLVER, errors
 
 VITAL, SPARE, OTHERS = "vital.example.", "spare.example.", [f"once{i}.example." for i in range(650)]
 resolver = Resolver(ttl=300)

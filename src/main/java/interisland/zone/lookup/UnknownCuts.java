@@ -50,11 +50,15 @@ public final class UnknownCuts {
 
   /**
    * Whether a local zone would answer by a wildcard, a DNAME or a delegation, though the cuts below
-   * it have never been heard. Once they have, each stays known through a move or a closure.
+   * it have never been heard. Once they have, each stays known through a move or a closure. The
+   * same goes for an own zone whose cuts a restore may have forgotten.
    */
   private static boolean isGuess(Zones zones, Zone zone, Name name) {
-    Claim.State state = requireNonNull(zones.claim(name)).state();
-    return (state == Claim.State.UNLISTED || state == Claim.State.AREA)
+    Claim claim = requireNonNull(zones.claim(name));
+    Claim.State state = claim.state();
+    boolean forgotten =
+        state == Claim.State.UNCHARTED && claim.island().equals(zone.info().origin());
+    return (state == Claim.State.UNLISTED || state == Claim.State.AREA || forgotten)
         && zone.whole()
         && zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS
         && !zone.exists(name);

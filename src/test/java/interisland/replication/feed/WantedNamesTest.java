@@ -109,7 +109,9 @@ class WantedNamesTest {
   @Test
   void aNameThatNobodyCanBeAskedForYetIsAskedForLater() {
     earth.add("lab.earth.", 3);
-    preload(HOST, "host1.luna."); contact(); sea.network.open = (from, to) -> !from.equals("luna") && !to.equals("luna");
+    preload(HOST, "host1.luna.");
+    contact();
+    sea.network.open = (from, to) -> !from.equals("luna") && !to.equals("luna");
     sea.offer("lab.earth.", "luna");
     contact();
     assertThat(Misses.isAwaited(mars.zones(), Name.of("host1.lab.earth."))).isTrue();

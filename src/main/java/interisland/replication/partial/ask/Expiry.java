@@ -1,12 +1,12 @@
 package interisland.replication.partial.ask;
 
-import interisland.replication.partial.wire.Turn;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings.Holding;
 import interisland.replication.partial.ask.Holdings.Stage;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
@@ -76,11 +76,14 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   }
 
   /** Tells the origin that a held name was preloaded. Repeats in a blackout cannot pile up. */
-public void reportOrder(String island, Name name) {
-Origin origin = origins.apply(island);
-if (origin.unsent.size() < MAX_QUEUE_FOR_REPORTS + holdings.count.get()) { origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.ORDERED)); } }
+  public void reportOrder(String island, Name name) {
+    Origin origin = origins.apply(island);
+    if (origin.unsent.size() < MAX_QUEUE_FOR_REPORTS + holdings.count.get()) {
+      origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.ORDERED));
+    }
+  }
 
-public void use(HeldName held) {
+  public void use(HeldName held) {
     use(held, replica.elapsed());
   }
 
