@@ -2,6 +2,7 @@ package interisland.node;
 
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.ConvergenceLayer;
 import interisland.node.config.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,14 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An island's end of the link to one neighbour. It passes its gateways' bundles to the neighbour,
- * and repeats all others to every gateway. It has no keys and no state. One thread {@link #run
- * runs} it, and any may close it.
+ * An island's end of the link to one neighbour. It passes its gateways' bundles and keepalives to
+ * the neighbour, and repeats all other bundles to every gateway. It has no keys and no state. One
+ * thread {@link #run runs} it, and any may close it.
  */
 public final class Station implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Station.class);
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
   private static final int MAX_DATAGRAM_BYTES = 65_535;
+  private static final byte[] KEEPALIVE = new byte[ConvergenceLayer.KEEPALIVE_BYTES];
 
   private final DatagramChannel channel;
   private final InetSocketAddress neighbour;
@@ -59,6 +61,10 @@ public final class Station implements AutoCloseable {
     }
   }
 
+  SocketAddress address() throws IOException {
+    return channel.getLocalAddress();
+  }
+
   /** Returns once it is closed. */
   public void run() throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(MAX_DATAGRAM_BYTES);
@@ -66,9 +72,9 @@ public final class Station implements AutoCloseable {
       while (true) {
         SocketAddress from = channel.receive(buffer.clear());
         byte[] datagram = Arrays.copyOf(buffer.array(), buffer.position());
-        if (from instanceof InetSocketAddress sender && isBundle(datagram)) {
-          (gateways.contains(sender) ? List.of(neighbour) : gateways)
-              .forEach(target -> send(datagram, target));
+        boolean outbound = from instanceof InetSocketAddress sender && gateways.contains(sender);
+        if (isBundle(datagram) || (outbound && Arrays.equals(datagram, KEEPALIVE))) {
+          (outbound ? List.of(neighbour) : gateways).forEach(target -> send(datagram, target));
         }
       }
     } catch (ClosedChannelException _) {

@@ -2,6 +2,7 @@ package interisland.cluster.log;
 
 import interisland.base.store.Keyspace;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * An island's log, as any of its nodes uses it. Any thread may call; futures end on the state loop.
@@ -33,6 +34,15 @@ public interface ReplicatedLog {
   }
 
   Role role();
+
+  /** Sends the leader a note outside the log. It may be lost, repeated or late. */
+  default void tellLeader(byte[] note) {}
+
+  /** Takes the reader of followers' notes, which must not block. Call it before the log starts. */
+  default void readNotesWith(BiConsumer<Member, byte[]> reader) {}
+
+  /** Has that member take over, if this node leads and that one could at once. */
+  default void passLeadTo(Member follower) {}
 
   /**
    * On the leader: whether a majority has applied nearly all that it has. The log does not wait for

@@ -27,6 +27,7 @@ import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class ClusterNode implements ReplicatedLog {
   private SideJournal sideJournal = SideJournal.NONE;
   private Readers readers = Readers.NONE;
   private Programs programs = Programs.NO_OTHERS;
+  private BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
 
   /**
    * Builds a node that is not yet started.
@@ -153,6 +155,7 @@ public final class ClusterNode implements ReplicatedLog {
             votes,
             programs,
             seed);
+    created.readNotesWith(noteReader);
     participant = created;
     environment.raft().execute(created::start);
   }
@@ -200,6 +203,21 @@ public final class ClusterNode implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> witnessed(long position) {
     return started().applier().witnesses().await(position);
+  }
+
+  @Override
+  public void tellLeader(byte[] note) {
+    environment.raft().execute(() -> started().tellLeader(note));
+  }
+
+  @Override
+  public void readNotesWith(BiConsumer<Member, byte[]> reader) {
+    noteReader = reader;
+  }
+
+  @Override
+  public void passLeadTo(Member follower) {
+    environment.raft().execute(() -> started().passLeadTo(follower));
   }
 
   private boolean hearsMajority() {

@@ -106,6 +106,10 @@ final class FormatSwitch {
     return waitedTicks++ >= patience;
   }
 
+  boolean runsOurProgram(Member member) {
+    return formatsOf(member).runs() == programs.own();
+  }
+
   private List<String> unready(List<Member> voters) {
     return voters.stream()
         .filter(each -> formatsOf(each).readyFor() < programs.newest())

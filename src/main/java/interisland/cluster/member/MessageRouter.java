@@ -48,6 +48,8 @@ record MessageRouter(
     /** Copies a checkpoint that was asked for, or leaves that to a later program. */
     void offered(PeerMessage.Offer offer);
 
+    void told(Member follower, byte[] note);
+
     /** Greets the peers now. */
     void report();
   }
@@ -97,6 +99,7 @@ record MessageRouter(
     switch (message) {
       case PeerMessage.Raft(byte[] bytes) -> driver.receive(from, bytes);
       case PeerMessage.Unheard _ -> driver.unheardBy(from);
+      case PeerMessage.Note(byte[] note) -> node.told(from, note);
       case PeerMessage.AskDescent ask -> {
         peers.send(from, new PeerMessage.Descends(ask.from()));
         node.report();

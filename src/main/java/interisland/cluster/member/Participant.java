@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -113,6 +114,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private volatile long leadsFrom = Long.MAX_VALUE;
   private volatile long appliedByMajority;
   private volatile @Nullable Member leader;
+  private volatile BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
 
   private @Nullable LogStore log;
   private @Nullable RaftDriver raft;
@@ -282,6 +284,31 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     } else if (to != null) {
       peers.send(to, message);
     }
+  }
+
+  void tellLeader(byte[] note) {
+    Member to = leader;
+    if (to != null && !to.equals(self) && formats.runsOurProgram(to)) {
+      peers.send(to, new PeerMessage.Note(note));
+    }
+  }
+
+  void readNotesWith(BiConsumer<Member, byte[]> reader) {
+    noteReader = reader;
+  }
+
+  @Override
+  public void told(Member follower, byte[] note) {
+    noteReader.accept(follower, note);
+  }
+
+  void passLeadTo(Member follower) {
+    guarded(
+        () -> {
+          if (raft != null) {
+            raft.stepAside(each -> each.equals(follower) && peers.hasReturned(each));
+          }
+        });
   }
 
   /** See {@link SkipVotes.Keeper}. */

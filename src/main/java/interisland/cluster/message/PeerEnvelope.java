@@ -51,6 +51,7 @@ public record PeerEnvelope(
           case PeerMessage.Hello hello -> write(out.u8('H'), hello);
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
+          case PeerMessage.Note note -> out.u8('t').sized(note.bytes());
           case PeerMessage.MayRefill _ -> out.u8('y');
           case PeerMessage.AskDescent ask -> ask.from().write(out.u8('i'));
           case PeerMessage.Descends reply -> reply.from().write(out.u8('I'));
@@ -112,6 +113,7 @@ public record PeerEnvelope(
       case 'H' -> hello(in);
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
+      case 't' -> new PeerMessage.Note(in.sized());
       case 'y' -> new PeerMessage.MayRefill();
       case 'i' -> new PeerMessage.AskDescent(Incarnation.read(in));
       case 'I' -> new PeerMessage.Descends(Incarnation.read(in));

@@ -7,6 +7,7 @@ import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
+import interisland.cluster.log.ReplicatedLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ public sealed interface PeerMessage {
 
   /** Asks the leader to append an encoded operation. */
   record Forward(byte[] operation) implements PeerMessage {}
+
+  /** See {@link ReplicatedLog#tellLeader}. Only the sender's own program can read it. */
+  record Note(byte[] bytes) implements PeerMessage {}
 
   /**
    * Sent to every peer twice a second.

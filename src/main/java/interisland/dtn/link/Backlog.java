@@ -50,6 +50,12 @@ final class Backlog {
   /** A source looks at its timers at least this often. */
   private static final long LATELY_REAL_MS = 2000;
 
+  /**
+   * An acknowledgement is given this much more than its round trip, and on a long way up to thrice
+   * as much.
+   */
+  static final long ACK_MS = 25_000;
+
   /** Stands for the custodian of the lanes that have no way. */
   private static final String NOWHERE = "";
 
@@ -233,6 +239,38 @@ final class Backlog {
           .routeWithout(self, destination, now, barred)
           .ifPresent(other -> outages.doubt(oneWay, forMs, other.arrivalMs() - now));
     }
+  }
+
+  /**
+   * Whether a flight's packets would now arrive by another custodian before its report is overdue.
+   * Their acknowledgement is awaited first, since their source sends none again that has one.
+   */
+  synchronized boolean hasBetterWay(Flight flight, Timing.Answer report, long now) {
+    CustodyQueue lane = flight.lane();
+    Choice choice =
+        choice(lane.destination(), lane.shared() ? topology.self() : lane.previous(), now);
+    return choice
+            .way
+            .filter(
+                way ->
+                    !way.custodian.equals(flight.neighbour())
+                        && !silent.contains(way.custodian)
+                        && way.window.isOpen(now))
+            .isPresent()
+        && choice
+            .route
+            .filter(route -> route.arrivalMs() < report.overdue() - report.margin())
+            .isPresent()
+        && topology
+            .routes()
+            .roundTrip(topology.self(), lane.destination(), flight.sentAt())
+            .stream()
+            .anyMatch(
+                back ->
+                    now
+                        > back
+                            + report.margin()
+                            + Math.clamp((back - flight.sentAt()) / 8, ACK_MS, 3 * ACK_MS));
   }
 
   synchronized void setSilent(String neighbour, boolean isSilent) {

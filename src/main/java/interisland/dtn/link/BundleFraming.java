@@ -22,13 +22,13 @@ import java.util.random.RandomGenerator;
 
 /** Puts frames into bundles, authenticated between neighbours, and takes them out. */
 final class BundleFraming {
-  record Opened(String neighbour, Frame frame, byte[] tag) {}
+  record Opened(String neighbour, Creation created, Frame frame, byte[] tag) {}
 
   /** A complaint that may be due only to a directory that is behind. */
   record Doubt(String subject, String cause, Predicate<Topology> holds) {}
 
   /** With its source, this tells a bundle from all others. */
-  private record Creation(long time, int sequence) {}
+  record Creation(long time, int sequence) {}
 
   /** The size of the largest datagram, with its IPv4 and UDP headers. */
   static final int MAX_PACKET_BYTES = 1500;
@@ -180,8 +180,10 @@ final class BundleFraming {
       byte[] body = Arrays.copyOf(payload, length);
       int version = Frame.version(body);
       versions.heard(from, version, now);
+      var created =
+          new Creation(bundle.primary().creationTime(), (int) bundle.primary().sequence());
       return Optional.ofNullable(version == LinkVersion.NUMBER ? Frame.read(body) : null)
-          .map(frame -> new Opened(from, frame, tag));
+          .map(frame -> new Opened(from, created, frame, tag));
     } catch (MalformedException e) {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();

@@ -61,6 +61,18 @@ public interface ConvergenceLayer {
     sendPaid(party, probe, true, paid);
   }
 
+  /** Sends a probe to all of a party's addresses, as by {@link #sendPaid}. */
+  default void hailAll(String party, byte[] probe, BooleanSupplier paid) {
+    sendPaid(party, probe, true, paid);
+  }
+
+  /**
+   * Sends data to that one of a party's addresses which a number picks, as by {@link #sendPaid}.
+   */
+  default void scatter(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+    sendPaid(party, datagram, false, paid);
+  }
+
   /** Whether a NAT may lie between us and that party, and forget us while we send nothing. */
   default boolean needsKeepalives(String party) {
     return false;

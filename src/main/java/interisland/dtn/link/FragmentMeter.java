@@ -68,6 +68,7 @@ final class FragmentMeter {
     start = count;
     double came = (double) Math.clamp(count.bytes() - from.bytes(), 1, left);
     return new RateMeter.Sample(
+        mark.flow(),
         mark.trial(),
         came / left * Math.min(1, (double) leavingMs / comingMs),
         came * 8000 / comingMs);

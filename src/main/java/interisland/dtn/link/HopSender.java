@@ -170,7 +170,11 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
-    queue.watchConnection(timing, now, this::setSilent);
+    if (silent && timing.isOneWay() && timing.carrier() != ConvergenceLayer.Carrier.DISCONNECTED) {
+      setSilent(false); // no answer could end it any more
+    }
+    rate.passTime(timing, now);
+    queue.watchConnection(silent, timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
     capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
@@ -473,6 +477,19 @@ final class HopSender implements OutboundSession.Outcomes {
 
   void closeFlight() {
     sessions.values().forEach(OutboundSession::closeFlight);
+  }
+
+  /** Hands back what could be reported only in a later contact, if another way is quicker. */
+  void divertUnreported(Timing timing, long now) {
+    if (!timing.isQueued()) {
+      long sentBefore = now - timing.roundTrip() - Backlog.ACK_MS;
+      sessions
+          .values()
+          .forEach(
+              session ->
+                  session.divert(
+                      sentBefore, timing, (flight, due) -> backlog.hasBetterWay(flight, due, now)));
+    }
   }
 
   void clockStepped(long forwardMs) {

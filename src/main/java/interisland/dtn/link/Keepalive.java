@@ -26,6 +26,7 @@ final class Keepalive {
   private long sentAt;
   private long hailedAt;
   private boolean hailOwed;
+  private long unansweredHails;
 
   static boolean isNeededIn(Window window, long now) {
     return window.isOpen(now) && !window.isScarce() && window.delayAt(now) <= MAX_DELAY_MS;
@@ -57,7 +58,19 @@ final class Keepalive {
   boolean takeHail() {
     boolean owed = hailOwed;
     hailOwed = false;
+    unansweredHails += owed ? 1 : 0;
     return owed;
+  }
+
+  void heard() {
+    unansweredHails = 0;
+  }
+
+  /**
+   * Whether a hail before the latest went unanswered, as it does if that gateway no longer leads.
+   */
+  boolean hailsAgain() {
+    return unansweredHails > 1;
   }
 
   private static boolean hasPassed(long ms, long since, MissionClock clock) {

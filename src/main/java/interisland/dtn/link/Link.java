@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -59,6 +58,9 @@ public final class Link {
 
     /** Ends once the link has been given the topology as the party now knows it. It may fail. */
     CompletableFuture<?> caughtUp();
+
+    /** Brings a note to {@link #overheard} at the node that leads, if there is another. */
+    default void tellLeader(byte[] note) {}
   }
 
   /** How long a node with many neighbours may gather what no host waits for, before it logs it. */
@@ -111,6 +113,7 @@ public final class Link {
   private final Set<Neighbour> untidy = new LinkedHashSet<>();
 
   private final Agenda agenda = new Agenda();
+  private final Hearsay hearsay = new Hearsay();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
   private final Map<String, Budget> budgets = new HashMap<>();
@@ -193,6 +196,8 @@ public final class Link {
             () -> {
               leading = false;
               batchers.clear();
+              pacers.values().forEach(Pacer::dropHeld);
+              neighbours.values().forEach(neighbour -> neighbour.ownFault.dismiss());
               neighbours
                   .values()
                   .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
@@ -266,7 +271,32 @@ public final class Link {
    * Our messages to that island are lost, and none has arrived for so long. Any thread may call.
    */
   public void unanswered(String destination, long forMs) {
+    backlog
+        .custodian(destination)
+        .ifPresent(
+            next ->
+                node.loop()
+                    .execute(
+                        () -> {
+                          long now = node.clock().now();
+                          long back =
+                              topology
+                                  .routes()
+                                  .roundTrip(topology.self(), destination, now)
+                                  .orElse(now);
+                          aimElsewhere(neighbour(next), back - now, now);
+                        }));
     backlog.unanswered(destination, forMs);
+  }
+
+  /**
+   * On a link with no way back, takes the next address unless the present one is still on trial.
+   */
+  private void aimElsewhere(Neighbour neighbour, long roundTripMs, long now) {
+    Window window = neighbour.timing.window(now).orElse(null);
+    if (window != null && neighbour.isAimedBlind() && neighbour.aim.moveOn(roundTripMs, now)) {
+      node.wire().silent(window.to());
+    }
   }
 
   /**
@@ -290,23 +320,57 @@ public final class Link {
       return Optional.empty();
     }
     Neighbour neighbour = neighbour(opened.neighbour());
+    neighbour.ownFault.heardHere(now);
+    if (leading) {
+      hearsay.had(opened);
+    } else {
+      hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
+    }
+    take(neighbour, opened.frame(), opened.tag(), datagram.length, now);
+    return Optional.of(neighbour.name);
+  }
+
+  /**
+   * Takes what a follower {@link Keeper#tellLeader has told}.
+   *
+   * @param passLead has that follower lead in this node's place
+   */
+  public void overheard(byte[] note, Runnable passLead) {
+    node.loop().schedule(Hearsay.WAIT_MS, () -> take(Hearsay.Note.read(note), passLead));
+  }
+
+  private void take(Hearsay.Note note, Runnable passLead) {
+    if (!leading || !topology.knows(note.neighbour())) {
+      return;
+    }
+    long now = node.clock().now();
+    Neighbour neighbour = neighbour(note.neighbour());
+    if (hearsay.take(note)) {
+      neighbour.heard(note.tag(), now);
+      note.frames().forEach(frame -> take(neighbour, frame, note.tag(), 0, now));
+    }
+    if (neighbour.sender.isSilent() && neighbour.ownFault.heardByFollower(neighbour.timing, now)) {
+      passLead.run();
+    }
+  }
+
+  private void take(Neighbour neighbour, Frame frame, byte[] tag, int bytes, long now) {
     untidy.add(neighbour);
     try {
-      neighbour.receive(opened.frame(), opened.tag(), datagram.length, now);
+      neighbour.receive(frame, tag, bytes, now);
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (opened.frame() instanceof Frame.Mark mark) {
+    if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
-    } else if (opened.frame() instanceof Frame.Invitation) {
+    } else if (frame instanceof Frame.Invitation) {
       answerOutsidePlan(neighbour, now);
     }
-    if (!isData(opened.frame())) {
+    if (!isData(frame)) {
       activate(neighbour, BUSY_POLL_MS);
     } else if (neighbour.receiver.hasWork()) {
       activate(neighbour, pollMs(neighbour.receiver.waitMs(now)));
     }
-    return Optional.of(neighbour.name);
   }
 
   /** Says whether a packet that arrived, at any of the party's nodes, is now durable or refused. */
@@ -481,7 +545,8 @@ public final class Link {
 
   /** However many neighbours are silent, together they get about 200 visits a second. */
   private void planVisit(Neighbour neighbour, long real, long waitMs) {
-    if (neighbour.hasWork()) {
+    Pacer pacer = pacers.get(neighbour.name);
+    if (neighbour.hasWork() || (pacer != null && pacer.isHolding())) {
       boolean rests =
           waitMs >= POLL_MS
               && neighbour.sender.isSilent()
@@ -503,6 +568,7 @@ public final class Link {
     }
     double speed = node.clock().speed();
     Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
+    pacer.setFragmentBytes(neighbour.fragmentBytes(now));
     double wait = pacer.readyAt(window, now, speed) - now;
     if (wait > 0) {
       return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
@@ -515,6 +581,10 @@ public final class Link {
     if (window.isCapped() && !budget(window).isRecorded(window, now)) {
       reportProgress();
       return BUSY_POLL_MS;
+    }
+    if (pacer.isHolding()) {
+      release(pacer, window, now);
+      return 0;
     }
     Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : node.wire().spareShare());
     if (frame == null && leave == Budget.Leave.URGENT && !neighbour.isExchanging()) {
@@ -532,17 +602,35 @@ public final class Link {
       addToBatch(neighbour, frame, window.to(), now);
       return 0;
     }
-    for (byte[] datagram : datagrams(neighbour, frame, now)) {
-      pacer.sent(window, datagram.length);
-      BooleanSupplier paid =
-          () -> !window.isCapped() || budget(window).spend(window, datagram.length, now);
-      if (neighbour.isSoughtBy(frame)) {
-        node.wire().search(window.to(), datagram, paid);
-      } else {
-        node.wire().sendPaid(window.to(), datagram, !isData(frame), paid);
-      }
-    }
+    Pacer.Outlet outlet = outlet(neighbour, frame, window.to(), now);
+    datagrams(neighbour, frame, now).forEach(datagram -> pacer.hold(datagram, outlet));
+    release(pacer, window, now);
     return 0;
+  }
+
+  private void release(Pacer pacer, Window window, long now) {
+    pacer.release(window, bytes -> !window.isCapped() || budget(window).spend(window, bytes, now));
+  }
+
+  /** Chooses which of a party's addresses get the datagrams of a frame. */
+  private Pacer.Outlet outlet(Neighbour neighbour, Frame frame, String to, long now) {
+    ConvergenceLayer wire = node.wire();
+    if (neighbour.isSoughtBy(frame)) {
+      return (datagram, paid) -> wire.search(to, datagram, paid);
+    } else if (neighbour.isHailedAgainBy(frame)) {
+      return (datagram, paid) -> wire.hailAll(to, datagram, paid);
+    } else if (neighbour.isAimedBlind() && neighbour.aim.scatters(frame)) {
+      int draw = node.random().nextInt();
+      return (datagram, paid) -> wire.scatter(to, draw, datagram, paid);
+    } else if (neighbour.isAimedBlind() && isInTransit(frame)) {
+      aimElsewhere(neighbour, 0, now); // only the source learns of a loss, so no address is kept
+    }
+    return (datagram, paid) -> wire.sendPaid(to, datagram, !isData(frame), paid);
+  }
+
+  private boolean isInTransit(Frame frame) {
+    return frame instanceof Frame.Source source
+        && Packet.read(source.packet()).source() != topology.number(topology.self());
   }
 
   private void addToBatch(Neighbour neighbour, Frame frame, String to, long now) {
@@ -604,7 +692,7 @@ public final class Link {
     List<byte[]> datagrams = new ArrayList<>();
     for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
       byte[] bundle = bundle(neighbour, voice, frame, now);
-      int bytes = neighbour.datagramBytes(frame, bundle.length, node.random());
+      int bytes = neighbour.datagramBytes(frame, bundle.length, node.random(), now);
       datagrams.addAll(
           bytes >= bundle.length ? List.of(bundle) : BundleFraming.split(bundle, bytes));
     }
@@ -639,6 +727,7 @@ public final class Link {
     for (Neighbour neighbour : untidy) {
       neighbour.receiver.restBefore(now - REST_MS - node.clock().during(PROGRESS_MS));
       neighbour.sender.closeFlight();
+      neighbour.sender.divertUnreported(neighbour.timing, now);
       watchLoss(neighbour);
       watchCap(neighbour, now);
       keepAlive(neighbour, now);

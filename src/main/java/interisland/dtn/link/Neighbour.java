@@ -4,6 +4,7 @@ import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class Neighbour {
   final String name;
   final HopReceiver receiver;
   final Keepalive keepalive = new Keepalive();
+  final OwnFault ownFault = new OwnFault();
+  final BlindAim aim = new BlindAim();
   HopSender sender;
   Timing timing;
   private final Outages outages;
@@ -37,13 +40,19 @@ final class Neighbour {
     this.timing = timing;
   }
 
-  void receive(Frame frame, byte[] tag, int bytes, long now) {
+  /** A bundle with this tag has reached one of our nodes. */
+  void heard(byte[] tag, long now) {
     if (!wasHeardSince(now - Timing.SHORT_HOP_MS) && timing.isShort()) {
       sender.probeNow(); // the link may be back
     }
     lastTag = tag;
-    receivedBytes += bytes;
     heardAt = now;
+    keepalive.heard();
+  }
+
+  void receive(Frame frame, byte[] tag, int bytes, long now) {
+    heard(tag, now);
+    receivedBytes += bytes;
     switch (frame) {
       case Frame.Source source -> receiver.session(source.session()).source(source, now);
       case Frame.Lone(Frame.Source source) -> receiver.session(source.session()).lone(source, now);
@@ -74,6 +83,9 @@ final class Neighbour {
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
     }
+    if (!sender.isSilent()) {
+      ownFault.dismiss();
+    }
   }
 
   /** Queues an answer, in place of the last of its kind. */
@@ -83,14 +95,23 @@ final class Neighbour {
   }
 
   /** How large the datagrams of this frame's bundle may be. */
-  int datagramBytes(Frame frame, int bundleBytes, RandomGenerator random) {
+  int datagramBytes(Frame frame, int bundleBytes, RandomGenerator random, long now) {
     if (frame instanceof Frame.SizeProbe
         || frame instanceof Frame.Check
         || timing.carrier() != ConvergenceLayer.Carrier.DATAGRAMS) {
       return bundleBytes;
     }
     int found = sender.size.splits(bundleBytes) ? sender.size.datagramBytes() : bundleBytes;
-    return sender.isSilent() && mayRevive(frame) ? SizeFinder.guess(found, random) : found;
+    int passing = sender.isSilent() && mayRevive(frame) ? SizeFinder.guess(found, random) : found;
+    return Math.min(passing, fragmentBytes(now).orElse(passing));
+  }
+
+  /** See {@link Pacer#fragmentBytes}. An agent gets whole bundles. */
+  Optional<Integer> fragmentBytes(long now) {
+    return timing
+        .window(now)
+        .filter(window -> window.to().equals(name))
+        .flatMap(Pacer::fragmentBytes);
   }
 
   /** What should leave next in this open window, if anything. */
@@ -123,6 +144,16 @@ final class Neighbour {
   boolean isSoughtBy(Frame frame) {
     return sender.isSilent()
         && (frame instanceof Frame.Invitation || frame.equals(new Frame.Probe(false)));
+  }
+
+  /** Whether this frame is a hail that follows an unanswered one. */
+  boolean isHailedAgainBy(Frame frame) {
+    return keepalive.hailsAgain() && frame.equals(new Frame.Probe(false));
+  }
+
+  /** Whether neither an answer nor a connection can show which of its addresses work. */
+  boolean isAimedBlind() {
+    return timing.isOneWay() && timing.carrier() == ConvergenceLayer.Carrier.DATAGRAMS;
   }
 
   private static boolean mayRevive(Frame frame) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -231,6 +232,24 @@ final class OutboundSession {
     return news;
   }
 
+  /**
+   * Gives up the flights that had better take another way than wait until their report is overdue.
+   */
+  void divert(long sentBefore, Timing timing, BiPredicate<Flight, Timing.Answer> hasBetterWay) {
+    for (var at = flights.firstEntry();
+        at != null && at.getValue().sentAt() < sentBefore;
+        at = flights.higherEntry(at.getKey())) {
+      Flight flight = at.getValue();
+      if (answer(flight, timing).filter(due -> hasBetterWay.test(flight, due)).isPresent()) {
+        for (Ranges.Run run : unconfirmed.remove(flight.sequence(), flight.end())) {
+          outcomes.overdue(flight.lane(), flight.indexOf(run.from()), flight.indexOf(run.to()));
+        }
+        endIfSettled(flight);
+        dropSettled();
+      }
+    }
+  }
+
   /** Whether at least so many symbols could have been confirmed by now, and are not. */
   boolean isBehindBy(int symbols, Timing timing, long now) {
     long left = symbols;
@@ -338,6 +357,10 @@ final class OutboundSession {
         at = end;
       }
     }
+    dropSettled();
+  }
+
+  private void dropSettled() {
     encoder.retireBelow(unconfirmed.first());
     span.dropBelow(Math.min(unconfirmed.first(), span.end()));
   }

@@ -1,6 +1,11 @@
 package interisland.dtn.link;
 
 import interisland.federation.plan.Window;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Holds what leaves for one party to the rate and the times of its contacts. */
 final class Pacer {
@@ -10,7 +15,33 @@ final class Pacer {
   /** Real time kept clear at a contact's edges, for clocks that differ and for queues. */
   private static final double GUARD_MS = 5;
 
+  /** A datagram is given at most this share of a contact to leave in, so that one always fits. */
+  private static final double MOST_OF_A_CONTACT = 0.75;
+
+  private static final int LEAST_FRAGMENT_BYTES = 256;
+
+  /** Sends a datagram to each of its addresses for which {@code paid} agrees. */
+  interface Outlet {
+    void send(byte[] datagram, BooleanSupplier paid);
+  }
+
+  private record Held(byte[] datagram, Outlet outlet) {}
+
+  private final Queue<Held> held = new ArrayDeque<>();
+  private Optional<Integer> fragmentBytes = Optional.empty();
   private double freeAt;
+
+  /** The size that bundles are split to, if this contact is too short for a full datagram. */
+  static Optional<Integer> fragmentBytes(Window planned) {
+    long capacity = planned.bytesLeft(planned.startMs());
+    return MOST_OF_A_CONTACT * capacity >= BundleFraming.MAX_PACKET_BYTES
+        ? Optional.empty()
+        : Optional.of(Math.max(LEAST_FRAGMENT_BYTES, (int) capacity / 2));
+  }
+
+  void setFragmentBytes(Optional<Integer> bytes) {
+    fragmentBytes = bytes;
+  }
 
   /** Mission time from which the next datagram may leave, or infinity if none fits the window. */
   double readyAt(Window window, long now, double speed) {
@@ -20,8 +51,36 @@ final class Pacer {
     freeAt = Math.clamp(freeAt, now - BURST_MS * speed, now + 2 * packet);
     freeAt = Math.max(freeAt, (double) Math.min(now, window.startMs()));
     double ready = Math.max(freeAt, window.startMs() + guard);
-    boolean fits = Math.max(ready, (double) now) + packet + guard <= window.endMs();
+    double needed =
+        Math.min(
+            millis(
+                window,
+                fragmentBytes.orElse(BundleFraming.MAX_DATAGRAM_BYTES)
+                    + BundleFraming.IP_AND_UDP_BYTES),
+            MOST_OF_A_CONTACT * (window.endMs() - window.startMs()));
+    boolean fits = Math.max(ready, (double) now) + needed + guard <= window.endMs();
     return fits ? ready : Double.POSITIVE_INFINITY;
+  }
+
+  void hold(byte[] datagram, Outlet outlet) {
+    held.add(new Held(datagram, outlet));
+  }
+
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
+  void dropHeld() {
+    held.clear();
+  }
+
+  /** Sends what is held: all of it, or one datagram in a contact that may be too short for all. */
+  void release(Window window, IntPredicate pay) {
+    do {
+      Held next = held.remove();
+      sent(window, next.datagram.length);
+      next.outlet.send(next.datagram, () -> pay.test(next.datagram.length));
+    } while (isHolding() && fragmentBytes.isEmpty());
   }
 
   void sent(Window window, int datagramBytes) {

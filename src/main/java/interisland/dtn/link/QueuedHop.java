@@ -30,15 +30,22 @@ final class QueuedHop {
   private OptionalLong disconnectedAt = OptionalLong.empty();
   private int allowance;
   private boolean silent;
+  private boolean silentWhileConnected;
   private boolean counted;
   private long silentSince;
 
-  /** A neighbour is silent while a contact finds no connection to it, though nothing is overdue. */
-  void watchConnection(Timing timing, long now, Consumer<Boolean> setSilent) {
+  /**
+   * A neighbour is silent while a contact finds no connection to it, though nothing is overdue. A
+   * new connection to an agent ends no silence that is older than the loss of the last.
+   */
+  void watchConnection(boolean isSilent, Timing timing, long now, Consumer<Boolean> setSilent) {
     if (timing.carrier() != Carrier.DISCONNECTED) {
-      disconnectedAt.ifPresent(_ -> setSilent.accept(false));
+      if (disconnectedAt.isPresent() && !(silentWhileConnected && timing.agents(now).hasAgents())) {
+        setSilent.accept(false);
+      }
       disconnectedAt = OptionalLong.empty();
     } else if (timing.window(now).filter(window -> window.isOpen(now)).isPresent()) {
+      silentWhileConnected = isSilent && (disconnectedAt.isEmpty() || silentWhileConnected);
       long since = disconnectedAt.orElse(now);
       disconnectedAt = OptionalLong.of(since);
       if (Math.abs(now - since) > timing.clock().during(RECONNECT_REAL_MS)) {

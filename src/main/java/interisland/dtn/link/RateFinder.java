@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the rate that a link really carries, up to the plan's. If much less comes than leaves, it
  * tries the rate that came. A full link then delivers a greater share, and a noisy one the same, so
- * noise lowers no rate. See journal/real-rate.md.
+ * noise lowers no rate. A lower rate is {@link RateDoubt doubted} as time passes. See
+ * journal/real-rate.md.
  */
 final class RateFinder {
   /** How many samples in a row decide a rate. A burst or a cut spoils only one or two. */
@@ -29,7 +30,7 @@ final class RateFinder {
   private static final long PAUSE_REAL_MS = 1000;
   private static final double LEAST_BITS_PER_SECOND = 1200;
 
-  /** After this long without a flow, a short hop's rate is unknown again. */
+  /** After this long without a flow, and two round trips, the rate is unknown again. */
   private static final long FORGET_MS = 600_000;
 
   // While it is unknown, the rate halves again and again as packets outrun their reports.
@@ -42,6 +43,7 @@ final class RateFinder {
   private final RateMeter meter = new RateMeter();
   private final FragmentMeter fragments = new FragmentMeter();
   private final Deque<RateMeter.Sample> samples = new ArrayDeque<>();
+  private final RateDoubt doubt = new RateDoubt();
   private long planned;
   private double rate;
 
@@ -61,6 +63,18 @@ final class RateFinder {
   private long trialPackets;
   private long trialBegan;
   private boolean trialSent;
+
+  /**
+   * Whether the trial is of the plan's rate, for a doubt. If nothing tells against it, it passes.
+   */
+  private boolean doubting;
+
+  /** How many samples in a row have shown the old rate sound, since a lower went on trial. */
+  private int soundSamples;
+
+  /** A lower rate that has passed its trial, and is taken if the old one still fails. Or 0. */
+  private double proposed;
+
   private boolean wary;
   private long credit;
   private long sentAt = Long.MIN_VALUE / 2;
@@ -70,6 +84,9 @@ final class RateFinder {
     if (window.bitsPerSecond() != planned) {
       planned = window.bitsPerSecond();
       endTrial((double) planned);
+    }
+    if (doubt.isBursting()) {
+      return window;
     }
     double now = tried > 0 && !trialSent ? tried : rate;
     if (wary && credit < 0) {
@@ -92,6 +109,16 @@ final class RateFinder {
     return 2 * rate < planned;
   }
 
+  /** Forgets a rate that no flow has borne out for long, or that none can any more. */
+  void passTime(Timing timing, long now) {
+    boolean learnt = rate < planned || tried > 0 || proposed > 0 || !samples.isEmpty();
+    if (learnt
+        && (timing.isOneWay() || Math.abs(now - sentAt) > FORGET_MS + 2 * timing.roundTrip())) {
+      forget();
+    }
+    doubt.passTime(rate < planned || (timing.isShort() && isBelowPlan()), now);
+  }
+
   void datagramSent(int wireBytes) {
     meter.datagramSent(wireBytes);
     fragments.datagramSent(wireBytes);
@@ -100,9 +127,7 @@ final class RateFinder {
   void packetSent(Frame.Source source, boolean fragmented, Window window, Timing timing, long now) {
     boolean prompt = timing.isReportedPromptly(window, now);
     if (prompt && now - sentAt > FORGET_MS) {
-      endTrial((double) planned);
-      wary = true;
-      credit = firstPackets();
+      startWarily();
     }
     wary &= prompt;
     credit--;
@@ -122,6 +147,32 @@ final class RateFinder {
             && (tried > rate || !prompt)
             && trialPackets >= TRIAL_PACKETS
             && now - trialBegan >= timing.clock().during(TRIAL_REAL_MS);
+    doubt.packetSent(source, now + timing.roundTrip() + window.sendingMs(source.packet().length));
+    if (doubt.takeTurn(timing, now)) {
+      test(timing, now);
+    }
+  }
+
+  private void test(Timing timing, long now) {
+    if (timing.isShort()
+        && timing
+            .answer(now)
+            .filter(due -> due.earliest() - now <= timing.roundTrip())
+            .isPresent()) {
+      doubt.beginBurst();
+    } else if (doubting) {
+      forget();
+    } else if (rate < planned) {
+      trial++; // what has left since the last trial already has the next number
+      beginTrial((double) planned, HEADROOM * usual);
+      doubting = true;
+    }
+  }
+
+  private void startWarily() {
+    endTrial((double) planned);
+    wary = true;
+    credit = firstPackets();
   }
 
   void forget() {
@@ -143,6 +194,9 @@ final class RateFinder {
   }
 
   void report(Frame.Report report, Timing timing) {
+    if (doubt.isRefutedBy(report, timing.clock().now())) {
+      startWarily();
+    }
     take(meter.read(report, timing.clock().during(SAMPLE_REAL_MS)));
   }
 
@@ -155,6 +209,12 @@ final class RateFinder {
   }
 
   private void take(RateMeter.@Nullable Sample sample) {
+    if (sample != null && sample.trial() == trial - 1 && tried > 0 && tried < rate) {
+      soundSamples = sample.delivered() < SUSPECT_BELOW * usual ? 0 : soundSamples + 1;
+      if (soundSamples == SAMPLES) {
+        endTrial(rate); // the loss has ended by itself
+      }
+    }
     if (sample == null || sample.trial() < trial) {
       return;
     }
@@ -180,7 +240,16 @@ final class RateFinder {
 
   private void watch(DoubleSummaryStatistics shares, double carried) {
     usual = Math.max(usual, shares.getMin());
-    if (shares.getMax() < SUSPECT_BELOW * usual && carried < rate) {
+    boolean failing = shares.getMax() < SUSPECT_BELOW * usual;
+    // A small flow gives a sample only if it was held up, so one from each of several shows
+    // nothing.
+    boolean lasting =
+        samples.stream().map(RateMeter.Sample::flow).distinct().count() <= SAMPLES / 2;
+    if (proposed > 0) {
+      rate = shares.getAverage() < HEADROOM * usual ? proposed : rate;
+      proposed = 0;
+      samples.clear();
+    } else if (failing && lasting && carried < rate) {
       beginTrial(carried, Math.sqrt(shares.getMax() * usual));
     } else if (rate < planned && --samplesToWait < 0) {
       beginTrial(Math.min((double) planned, rate * gain), HEADROOM * usual);
@@ -192,7 +261,11 @@ final class RateFinder {
       usual = shares.getAverage();
       gain = FIRST_GAIN;
       samplesToWait = 0;
-      endTrial(shares.getMin() > shareToPass ? tried : rate);
+      double found = shares.getMin() > shareToPass ? tried : rate;
+      // A fade may have ended before the trial. What has left at the old rate since will show that.
+      boolean unsure = trialSent && found < rate;
+      endTrial(unsure ? rate : found);
+      proposed = unsure ? found : 0;
     } else {
       boolean passed = shares.getAverage() > shareToPass;
       gain = passed ? Math.min(MAX_GAIN, gain * gain) : FIRST_GAIN;
@@ -213,6 +286,9 @@ final class RateFinder {
     rate = found;
     tried = 0;
     trialSent = false;
+    doubting = false;
+    soundSamples = 0;
+    proposed = 0;
     trial++;
     samples.clear();
   }

@@ -12,11 +12,12 @@ final class RateMeter {
   /**
    * What became of a run of packets.
    *
+   * @param flow the same for packets that left with no pause between them
    * @param trial the number that its packets were {@link #packetSent sent} under
    * @param delivered the share of the rate sent that came, which a loss or a growing queue lowers
    * @param bitsPerSecond the rate that came
    */
-  record Sample(int trial, double delivered, double bitsPerSecond) {}
+  record Sample(int flow, int trial, double delivered, double bitsPerSecond) {}
 
   private static final int SAMPLE_PACKETS = 16;
   private static final long MARK_MS = 10;
@@ -94,6 +95,7 @@ final class RateMeter {
     double bitsEach =
         8.0 * (mark.bytesBefore - from.mark.bytesBefore) / (mark.first - from.mark.first);
     return new Sample(
+        mark.flow,
         mark.trial,
         came / packets * Math.min(1, (double) leavingMs / comingMs),
         came * bitsEach * 1000 / comingMs);

@@ -47,6 +47,7 @@ final class Timing {
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
   private long roundTrip;
+  private boolean oneWay;
   private Carrier carrier = Carrier.DATAGRAMS;
 
   /** The rate that the link was found to carry, if that is below the plan's. */
@@ -71,6 +72,7 @@ final class Timing {
       deepBytes = -1;
       Optional<Route> there = topology.between(topology.self(), neighbour, now);
       window = there.flatMap(topology::firstWindow);
+      oneWay = there.filter(route -> back(route.arrivalMs()).isEmpty()).isPresent();
       agents.follow(there.map(Route::legs).orElse(List.of()));
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
     }
@@ -100,6 +102,11 @@ final class Timing {
   /** Twice the time that the last {@link #window}'s datagrams travel. */
   long roundTrip() {
     return roundTrip;
+  }
+
+  /** Whether nothing that leaves in the last {@link #window} can be answered on this hop. */
+  boolean isOneWay() {
+    return oneWay;
   }
 
   void setRealRate(long bitsPerSecond) {

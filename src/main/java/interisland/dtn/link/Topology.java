@@ -10,12 +10,8 @@ import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** The federation as one party sees it: who is who, the keys, and the plan. Immutable. */
 public final class Topology {
@@ -25,7 +21,7 @@ public final class Topology {
   private final long edition;
   private final Map<String, Party> byName = new HashMap<>();
   private final Map<Long, Party> byNumber = new HashMap<>();
-  private final Set<String> custodians = new TreeSet<>();
+  private final Custodians custodians;
 
   public Topology(Federation federation, Routes routes, Keyring keyring) {
     this.federation = federation;
@@ -35,10 +31,8 @@ public final class Topology {
     for (Party party : federation.parties()) {
       byName.put(party.name(), party);
       byNumber.put(party.number(), party);
-      if (party.kind() != Party.Kind.AGENT) {
-        custodians.add(party.name());
-      }
     }
+    custodians = new Custodians(federation, routes);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing contents would cost as much as rebuilding
@@ -95,14 +89,13 @@ public final class Topology {
     return route.hops().stream().map(Hop::to).filter(custodians::contains).findFirst();
   }
 
-  /** The way between two custodians that meets no other: a contact, or a chain through agents. */
+  public Custodians custodians() {
+    return custodians;
+  }
+
+  /** See {@link Custodians#between}. */
   Optional<Route> between(String from, String to, long time) {
-    if (custodians.size() == byName.size()) {
-      return routes.plan().carry(from, to, time, 0).map(hop -> new Route(List.of(hop)));
-    }
-    Set<String> others = new HashSet<>(custodians);
-    others.remove(to);
-    return routes.route(from, to, time, 0, others);
+    return custodians.between(from, to, time);
   }
 
   /** The contact on which a route from this party starts. Of one with an agent, the useful part. */

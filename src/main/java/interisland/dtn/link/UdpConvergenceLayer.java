@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,13 +97,11 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   /** Takes on other addresses. Call it on the link's loop. */
   public void use(Map<String, List<InetSocketAddress>> addresses) {
-    chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
-    unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
-    for (String party : List.copyOf(failing)) {
-      if (!listed(party).equals(addresses.getOrDefault(party, List.of()))) {
-        clearAlarm(party);
-      }
-    }
+    Predicate<String> changed =
+        party -> !listed(party).equals(addresses.getOrDefault(party, List.of()));
+    chosen.keySet().removeIf(changed);
+    unlisted.keySet().removeIf(changed);
+    List.copyOf(failing).stream().filter(changed).forEach(this::clearAlarm);
     neighbours = addresses;
     familiar.retainAll(new HashSet<>(unlisted.values()));
     addresses.values().forEach(familiar::addAll);
@@ -136,18 +137,32 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   @Override
   public void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
-    sendInTurn(party, chosen.getOrDefault(party, 0), datagram, answer, paid);
+    sendTo(party, () -> targets(party, chosen.getOrDefault(party, 0), answer), datagram, paid);
   }
 
   @Override
   public void search(String party, byte[] probe, BooleanSupplier paid) {
     int turn = (searched.getOrDefault(party, 0) + 1) % Math.max(1, listed(party).size());
     searched.put(party, turn);
-    sendInTurn(party, turn, probe, true, paid);
+    sendTo(party, () -> targets(party, turn, true), probe, paid);
   }
 
-  private void sendInTurn(
-      String party, int turn, byte[] datagram, boolean answer, BooleanSupplier paid) {
+  @Override
+  public void hailAll(String party, byte[] probe, BooleanSupplier paid) {
+    sendTo(party, () -> addresses(party), probe, paid);
+  }
+
+  @Override
+  public void scatter(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+    int turn = Math.floorMod(draw, Math.max(1, listed(party).size()));
+    sendTo(party, () -> targets(party, turn, false), datagram, paid);
+  }
+
+  private void sendTo(
+      String party,
+      Supplier<Collection<InetSocketAddress>> targets,
+      byte[] datagram,
+      BooleanSupplier paid) {
     if (addresses(party).isEmpty()) {
       refresh.run();
     }
@@ -155,7 +170,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
-    for (InetSocketAddress address : targets(party, turn, answer)) {
+    for (InetSocketAddress address : targets.get()) {
       if (paid.getAsBoolean()) {
         send(party, address, datagram);
       }

@@ -135,6 +135,11 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   @Override
+  public void tellLeader(byte[] note) {
+    replica.log().tellLeader(note);
+  }
+
+  @Override
   public CompletableFuture<?> caughtUp() {
     return replica.log().barrier().thenRunAsync(renewTopology, replica.loop());
   }

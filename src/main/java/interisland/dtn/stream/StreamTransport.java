@@ -7,6 +7,7 @@ import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.base.time.Loop;
 import interisland.base.time.SetBack;
+import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
@@ -111,6 +112,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public void start(ConvergenceLayer wire, Loop linkLoop, RandomGenerator random) {
     surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);
     replica.loop().repeat(ROLE_POLL_MS, this::poll);
+    replica.log().readNotesWith(this::overheard);
     StreamAlarms alarms = new StreamAlarms(replica, this::outlook);
     replica
         .loop()
@@ -126,6 +128,13 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public Optional<String> receive(byte[] datagram, String address) {
     Running now = running;
     return now == null ? Optional.empty() : now.link.receive(datagram, address);
+  }
+
+  private void overheard(Member follower, byte[] note) {
+    Running now = running;
+    if (now != null) {
+      now.loop.execute(() -> now.link.overheard(note, () -> replica.log().passLeadTo(follower)));
+    }
   }
 
   @Override

@@ -181,6 +181,24 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  @Override
+  public void hailAll(String party, byte[] probe, BooleanSupplier paid) {
+    if (peers.containsKey(party)) {
+      ConvergenceLayer.super.hailAll(party, probe, paid);
+    } else {
+      datagrams.hailAll(party, probe, paid);
+    }
+  }
+
+  @Override
+  public void scatter(String party, int draw, byte[] bundle, BooleanSupplier paid) {
+    if (peers.containsKey(party)) {
+      ConvergenceLayer.super.scatter(party, draw, bundle, paid);
+    } else {
+      datagrams.scatter(party, draw, bundle, paid);
+    }
+  }
+
   /** A session keeps itself alive. */
   @Override
   public boolean needsKeepalives(String party) {

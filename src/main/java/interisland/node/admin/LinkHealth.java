@@ -2,6 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
+import interisland.dtn.link.Custodians;
 import interisland.dtn.link.NeighbourStatus;
 import interisland.federation.plan.Plan;
 import interisland.serve.http.Metrics;
@@ -20,15 +21,15 @@ public final class LinkHealth {
 
   /** A neighbour that has no contact left is the plan's trouble, and not the link's. */
   public static List<Alarm> silent(
-      String self, List<NeighbourStatus> neighbours, Plan plan, long now) {
+      String self, List<NeighbourStatus> neighbours, Custodians custodians, long now) {
     return neighbours.stream()
-        .filter(link -> link.silent() && !hasEnded(plan, self, link.neighbour(), now))
+        .filter(link -> link.silent() && custodians.areJoined(self, link.neighbour(), now))
         .map(
             link ->
                 new Alarm(
                     AlarmKind.LINK_SILENT,
                     link.neighbour(),
-                    "%s has not answered during planned contacts%s. Check that it runs and has room on its disk, that the link carries UDP both ways, and each side's [neighbours] and plan. Nothing is lost meanwhile"
+                    "%s has not answered during planned contacts%s. Check that it runs and has room on its disk, that the link carries UDP both ways, the routes of any agent between, and each side's [neighbours] and plan. Nothing is lost meanwhile"
                         .formatted(link.neighbour(), lastHeard(link.heardAt()))))
         .toList();
   }

@@ -2,6 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
+import interisland.dtn.link.Custodians;
 import interisland.dtn.stream.TransportStatus;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -33,11 +34,13 @@ final class Reach {
 
   private final String self;
   private final Routes routes;
+  private final Custodians custodians;
   private final List<String> others;
 
   Reach(String self, Federation federation, Routes routes) {
     this.self = self;
     this.routes = routes;
+    custodians = new Custodians(federation, routes);
     others =
         federation.parties().stream()
             .filter(party -> party.kind() == Party.Kind.ISLAND && !party.name().equals(self))
@@ -49,7 +52,7 @@ final class Reach {
   /** The margin is how late a heartbeat may be. */
   List<Alarm> alarms(TransportStatus post, List<Pulse> pulses, long now, long marginMs) {
     List<Alarm> found =
-        new ArrayList<>(LinkHealth.silent(self, post.neighbours(), routes.plan(), now));
+        new ArrayList<>(LinkHealth.silent(self, post.neighbours(), custodians, now));
     Set<String> judged = new HashSet<>();
     found.forEach(alarm -> judged.add(alarm.subject()));
     List<String> cutOff = others.stream().filter(island -> !isConnected(island, now)).toList();

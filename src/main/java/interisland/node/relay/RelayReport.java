@@ -46,7 +46,8 @@ final class RelayReport implements RouteGroup {
     long now = node.clock().now();
     Plan plan = directory.topology().routes().plan();
     List<Alarms.Alarm> found =
-        new ArrayList<>(LinkHealth.silent(name, relay.link().status(), plan, now));
+        new ArrayList<>(
+            LinkHealth.silent(name, relay.link().status(), directory.topology().custodians(), now));
     List<String> ended =
         plan.neighbours(name).stream()
             .filter(

@@ -7,6 +7,7 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
+import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.IslandState;
@@ -26,6 +27,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ final class Island {
   final Alarms alarms = new Alarms();
   final List<Gateway> gateways = new ArrayList<>();
   long commands;
+  int leadsPassed;
   boolean diskNearlyFull;
   private final Space space;
   private final Scheduler.Host raft;
@@ -75,7 +78,9 @@ final class Island {
         name,
         datagram -> {
           for (Gateway gateway : onlyListener == null ? gateways : List.of(onlyListener)) {
-            gateway.host.execute(() -> gateway.transport.receive(datagram, ""));
+            if (!gateway.deaf) {
+              gateway.host.execute(() -> gateway.transport.receive(datagram, ""));
+            }
           }
         },
         () -> keyring = space.keyring(name));
@@ -187,6 +192,8 @@ final class Island {
     private final Map<String, Integer> restarts = new HashMap<>();
     private final List<String> pulses = new ArrayList<>();
     private final Set<Stream> writing = new HashSet<>();
+    private BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
+    boolean deaf;
 
     Gateway(long epoch) {
       var node = new IslandState.Surroundings(host, host, space.clock, alarms);
@@ -337,6 +344,25 @@ final class Island {
     @Override
     public Role role() {
       return equals(leader) ? Role.LEADER : Role.FOLLOWER;
+    }
+
+    @Override
+    public void tellLeader(byte[] note) {
+      if (leader != null) {
+        leader.noteReader.accept(new Member(String.valueOf(gateways.indexOf(this)), ""), note);
+      }
+    }
+
+    @Override
+    public void readNotesWith(BiConsumer<Member, byte[]> reader) {
+      noteReader = reader;
+    }
+
+    @Override
+    public void passLeadTo(Member follower) {
+      Collections.rotate(gateways, -Integer.parseInt(follower.name()));
+      leader = gateways.getFirst();
+      leadsPassed++;
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,15 @@ final class Space {
 
     /** The datagrams that fades took. A fade that took none has tested nothing. */
     int faded;
+
+    /** How much longer than planned the datagram that leaves now takes, by its size. */
+    IntToLongFunction stallMs = _ -> 0;
+
+    /** Whether each address that the sender lists leads to a gateway that lives. */
+    List<Boolean> addresses = List.of(true);
+
+    int chosen;
+    int hailsToAll;
   }
 
   final Scheduler scheduler = new Scheduler();
@@ -73,6 +83,7 @@ final class Space {
   final List<Contact> contacts = new ArrayList<>();
   final List<byte[]> recorded = new ArrayList<>();
   boolean recording;
+  boolean keepalives;
   double spareShare = 1;
   Federation federation = new Federation(List.of(), List.of());
   Routes routes = new Routes(List.of());
@@ -193,8 +204,37 @@ final class Space {
     return new ConvergenceLayer() {
       @Override
       public void send(String party, byte[] datagram) {
-        wire.send(party, datagram);
+        scatter(party, direction(from, party).chosen, datagram, () -> true);
       }
+
+      @Override
+      public void scatter(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+        List<Boolean> addresses = direction(from, party).addresses;
+        if (paid.getAsBoolean() && addresses.get(Math.floorMod(draw, addresses.size()))) {
+          wire.send(party, datagram);
+        }
+      }
+
+      @Override
+      public void silent(String party) {
+        direction(from, party).chosen++;
+      }
+
+      @Override
+      public void hailAll(String party, byte[] probe, BooleanSupplier paid) {
+        direction(from, party).hailsToAll++;
+        for (int each = 0; each < direction(from, party).addresses.size(); each++) {
+          scatter(party, each, probe, paid);
+        }
+      }
+
+      @Override
+      public boolean needsKeepalives(String party) {
+        return keepalives;
+      }
+
+      @Override
+      public void keepAlive(String party, BooleanSupplier paid) {}
 
       @Override
       public Carrier carrier(String party) {
@@ -246,7 +286,11 @@ final class Space {
               (long) (queueMicros * clock.speed()),
               at ->
                   ether.scheduleNanos(
-                      (long) ((double) (at - now) * 1000 / clock.speed()),
+                      (long)
+                          ((double)
+                                  (at - now + 1000 * direction.stallMs.applyAsLong(datagram.length))
+                              * 1000
+                              / clock.speed()),
                       () -> deliver(to, datagram)));
       if (fate == LinkModel.Fate.OVERFLOW || fate == LinkModel.Fate.NO_CONTACT) {
         direction.refused++;
