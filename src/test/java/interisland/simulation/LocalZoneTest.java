@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -259,7 +258,6 @@ class LocalZoneTest {
   }
 
   @Test
-  @KnownBug("local-zone-starves-subscriber")
   void aSubscriberBehindAHubThatCoversItsZoneGetsItWhole() {
     addLocal("hub", LAN, "mine");
     order("shop", new FeedCommand.Subscribe(List.of(ZonePattern.ALL)));

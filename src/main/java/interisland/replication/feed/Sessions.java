@@ -206,6 +206,12 @@ final class Sessions implements Transport.Reader {
           handover.answered(feed);
         }
       }
+      case Control.GoRound _ -> {
+        Feed feed = followed(from, origin, control.session());
+        if (feed != null) {
+          feed.abandonSession();
+        }
+      }
       case Control.Forked forked -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

@@ -128,6 +128,9 @@ public interface Ledger {
    */
   void goOn(Copy copy, ZoneInfo info, Head head);
 
+  /** Makes a whole zone the first version of another origin's epoch. Its history goes on. */
+  void passTo(Name apex, ZoneInfo info, long epoch);
+
   /**
    * Starts changes to a whole zone, and ends any other draft of it. A draft that is not committed
    * or staged leaves no trace.

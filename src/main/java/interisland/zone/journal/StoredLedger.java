@@ -122,6 +122,18 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
+  public void passTo(Name apex, ZoneInfo info, long epoch) {
+    unstage(apex);
+    Zone zone = whole(apex);
+    byte[] digest = zone.head().digest();
+    zones.advance(
+        apex,
+        requireNonNull(zone.soa()),
+        new Head(epoch, zone.head().sequence(), Heads.firstChain(apex, epoch, digest), digest));
+    zones.setInfo(apex, info);
+  }
+
+  @Override
   public Draft draft(Name apex) {
     return open(apex);
   }

@@ -547,6 +547,9 @@ final class Walk {
 
   private @Nullable Status select(ChainStep link, int type, boolean everySet) {
     if ((type == Type.ANY && everySet) ? link.selectAll() : link.select(type)) {
+      if (type == Type.DNAME) {
+        noteRepeatedDname(link);
+      }
       return Status.OK;
     }
     if (!link.select(Type.CNAME)) {
@@ -568,12 +571,16 @@ final class Walk {
       return cut(link);
     }
     link.select(Type.DNAME);
-    for (int i = 0; i < count - 1; i++) {
-      link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
-    }
+    noteRepeatedDname(link);
     Status ended = follow(link, link.node.ownerOffset());
     link.redirects = ended != Status.TOO_LONG;
     return link.redirects && (type == Type.CNAME || type == Type.ANY) ? Status.OK : ended;
+  }
+
+  private void noteRepeatedDname(ChainStep link) {
+    for (int i = 0; i < count - 1; i++) {
+      link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
+    }
   }
 
   /** Ends a chain before the alias that is one too many. */

@@ -150,7 +150,6 @@ class PartingTest {
   }
 
   @Test
-  @KnownBug("some-moves-skip-serials")
   void norDoTwoMovesInOneBlackout() {
     startAndCutMarsOff();
     move(earth, luna);
@@ -158,6 +157,75 @@ class PartingTest {
     move(luna, earth);
 
     assertMarsGetsEverySerial(earth);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, luna titan", "3, luna titan", "3, luna earth", "3, luna titan earth"})
+  void norDoesARowOfMoves(int before, String takers) {
+    startWithTitan();
+    edit(earth, before);
+    Island holder = earth;
+    for (String name : takers.split(" ", -1)) {
+      move(holder, sea.islands.get(name));
+      holder = sea.islands.get(name);
+      edit(holder, 2);
+      passAnHour();
+    }
+    sea.islands.values().forEach(Island::restart);
+
+    assertMarsGetsEverySerial(holder);
+    assertNothingIsKept();
+  }
+
+  @Test
+  void aTailThatBeganFromAnotherFileIsNoFork() {
+    startWithTitan();
+    offer("luna");
+    luna.replica.entry(() -> luna.create(FARM, 9, 50));
+    edit(luna, 2);
+    move(luna, sea.islands.get("titan"));
+
+    reconnect();
+
+    sea.awaitEqual(FARM, sea.islands.get("titan"), mars);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItMatterWhetherTheDeedsOrTheListsComeFirst(boolean deeds) {
+    startWithTitan();
+    move(earth, luna);
+    edit(luna, 2);
+    move(luna, sea.islands.get("titan"));
+
+    if (deeds) {
+      sea.couriers.release("mars");
+    } else {
+      sea.network.open = (_, _) -> true;
+    }
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(sea.islands.get("titan"));
+  }
+
+  @Test
+  @KnownBug("some-moves-skip-serials")
+  void norDoesAZoneThatLeavesOneIslandTwice() {
+    startAndCutMarsOff();
+    move(earth, luna);
+    edit(luna, 2);
+    move(luna, earth);
+    edit(earth, 2);
+    move(earth, luna);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  private void startWithTitan() {
+    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-titan", "mars-titan");
+    var _ = sea.found("titan");
+    foundAndCutMarsOff();
   }
 
   @Test

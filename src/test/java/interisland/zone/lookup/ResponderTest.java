@@ -309,4 +309,11 @@ class ResponderTest {
     question.addRecord(new OPTRecord(4096, 0, version, 0, options), ADDITIONAL);
     return rig.send(question, false);
   }
+
+  @Test
+  void aDnameThatLeadsToItsOwnerIsGivenOnce() {
+    assertThat(Rig.section(rig.ask("old.old.earth.", "DNAME"), ANSWER))
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
 }

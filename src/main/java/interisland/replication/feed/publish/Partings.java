@@ -64,7 +64,8 @@ public record Partings(Context context, Registry registry) {
       if (tail != null
           && !listing.hasMoved()
           && own.catalog.get(listing.id()) == null
-          && listing.sequence() != tail.last()) {
+          && listing.sequence() != tail.last()
+          && !hasComeBack(listing.apex(), tail)) {
         dropTail(listing.apex());
       }
     }
@@ -100,6 +101,12 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
+  /** Whether a zone that moved away is about to take the place of its mark. */
+  private boolean hasComeBack(Name apex, Tails.Tail tail) {
+    Listing old = registry.own().catalog.get(apex);
+    return tail.taker() != null && old != null && old.hasMoved();
+  }
+
   private List<String> otherIslands() {
     return registry.topology().federation.parties().stream()
         .map(Party::name)
@@ -110,10 +117,12 @@ public record Partings(Context context, Registry registry) {
   private void keepTail(Zone zone, SortedMap<String, Long> holders) {
     long oldest = context.ledger().oldestSequence(zone.apex());
     long last = zone.head().sequence();
-    holders.values().removeIf(sequence -> sequence >= last);
-    if (!holders.isEmpty() && oldest < last) {
+    String taker = registry.tenures.taker(zone.apex());
+    // After a move, an island that lacks nothing here may have to be sent on to the taker's tail.
+    holders.values().removeIf(sequence -> taker == null && Math.max(oldest, sequence) >= last);
+    if (!holders.isEmpty()) {
       new TailSteps(context).copy(zone, Math.max(oldest, Collections.min(holders.values())));
-      registry.own().tails.extend(zone.apex(), last, holders.keySet());
+      registry.own().tails.extend(zone.apex(), last, holders.keySet(), taker);
     }
   }
 
@@ -146,7 +155,7 @@ public record Partings(Context context, Registry registry) {
         .forEach(
             (apex, tail) -> {
               if (mayLeave(apex)) {
-                places.add(Control.Place.inTail(apex, tail.last()));
+                places.add(Control.Place.inTail(apex, reach(apex, tail)));
               }
             });
     for (Name apex : own.followers.zones()) {
@@ -236,7 +245,7 @@ public record Partings(Context context, Registry registry) {
     for (Control.Place place : question.places()) {
       Tails.Sent sent = tails.sent(place.apex(), island);
       if (sent == null) {
-        TailPart.end(place.apex(), place.sequence()).send(context, island);
+        TailPart.end(place.apex(), place.sequence(), null).send(context, island);
       } else if ((quiet || sent.equals(Tails.Sent.UNASKED))
           && tails.beginSending(place.apex(), island)) {
         tails.noteSent(place.apex(), island, new Tails.Sent(place.sequence(), 0));
@@ -253,10 +262,7 @@ public record Partings(Context context, Registry registry) {
         return;
       }
       Tails.Sent sent = requireNonNull(tails.sent(apex, island));
-      TailPart part =
-          mayLeave(apex)
-              ? new TailSteps(context).next(apex, sent)
-              : TailPart.end(apex, sent.sequence());
+      TailPart part = nextPart(apex, sent);
       part.send(context, island);
       if (part.isEnd()) {
         tails.endSending(apex, island);
@@ -272,6 +278,30 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
+  private TailPart nextPart(Name apex, Tails.Sent sent) {
+    if (!mayLeave(apex)) {
+      return TailPart.end(apex, sent.sequence(), null);
+    }
+    Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
+    Feed next = takersFeed(tail);
+    return next != null && sent.sequence() == tail.last() && reach(apex, tail) > tail.last()
+        ? TailPart.end(apex, tail.last(), new TailPart.Onward(next.origin, next.epoch()))
+        : new TailSteps(context).next(apex, sent);
+  }
+
+  /** The sequence that a tail leads to, with those that the zone's later origins keep. */
+  private long reach(Name apex, Tails.Tail tail) {
+    Feed next = takersFeed(tail);
+    return next == null
+        ? tail.last()
+        : Math.max(tail.last(), next.heartbeat.resumptions().tails().getOrDefault(apex, 0L));
+  }
+
+  private @Nullable Feed takersFeed(Tails.Tail tail) {
+    String taker = tail.taker();
+    return taker != null && registry.topology().isIsland(taker) ? registry.feeds.get(taker) : null;
+  }
+
   public void unneeded(String island, Control.Unneeded answer) {
     context.spendOnZones(answer.places().size());
     Feed own = registry.own();
@@ -280,10 +310,19 @@ public record Partings(Context context, Registry registry) {
       Listing listing = own.catalog.get(place.id());
       if (listing != null) {
         dropFollower(listing.apex(), island);
-      } else if (tail != null && place.equals(Control.Place.inTail(place.apex(), tail.last()))) {
+      } else if (tail != null
+          && place.id() == Control.Place.UNLISTED
+          && isSpent(tail, island, place)) {
         dropTail(place.apex(), island);
       }
     }
+  }
+
+  /** An island that has not asked for a tail may have spoken before that led further. */
+  private boolean isSpent(Tails.Tail tail, String island, Control.Place place) {
+    return place.sequence() == reach(place.apex(), tail)
+        || (place.sequence() == tail.last()
+            && !Tails.Sent.UNASKED.equals(tail.islands().get(island)));
   }
 
   /** Returns whether anything was kept for the island. */

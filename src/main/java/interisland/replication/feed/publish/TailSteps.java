@@ -67,7 +67,7 @@ record TailSteps(Context context) {
             .rows();
     Row row = found.isEmpty() ? null : Cbor.decode(found.getFirst().value(), Row.class);
     if (row == null || row.after() > after) {
-      return TailPart.end(apex, after);
+      return TailPart.end(apex, after, null);
     }
     List<DeltaCodec.Scripted> steps =
         row.scripts().stream()
@@ -80,7 +80,8 @@ record TailSteps(Context context) {
         row.pieces(),
         row.chain().length == 0 ? 0 : steps.size(),
         row.chain(),
-        DeltaCodec.encode(steps));
+        DeltaCodec.encode(steps),
+        null);
   }
 
   /** Whether the zone's last transaction ends a stored row. */

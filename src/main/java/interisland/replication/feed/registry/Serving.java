@@ -243,6 +243,11 @@ public final class Serving {
   /** Owes the subscriber a full copy, if it wants the zone and has no position in it. */
   void offer(Feed feed, FeedSubscriber subscriber, Listing listing) {
     long id = listing.id();
+    if (covers(feed, subscriber, listing)) {
+      context.send(
+          subscriber.island,
+          new Control(feed.origin, subscriber.state.session, new Control.GoRound()));
+    }
     if (listing.shape().whole()
         && subscriber.wants(listing.apex())
         && subscriber.cursors.get(id) == null
@@ -259,6 +264,19 @@ public final class Serving {
               false));
       feed.touched.add(id);
     }
+  }
+
+  /** Whether a local zone here stands in the place of a zone that the subscriber takes whole. */
+  private boolean covers(Feed feed, FeedSubscriber subscriber, Listing listing) {
+    if (feed.own || !context.suffixes().local().has(listing.apex())) {
+      return false;
+    }
+    Cursor cursor = subscriber.cursors.get(listing.id());
+    return listing.shape().whole()
+        && subscriber.wants(listing.apex())
+        && !subscriber.state.suspended
+        && topology.get().isIsland(subscriber.island)
+        && (cursor == null || cursor.holdsHistory());
   }
 
   /** Only a zone's followers and their hubs need start from its first copy, which may be old. */

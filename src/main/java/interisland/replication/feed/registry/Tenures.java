@@ -153,6 +153,12 @@ public final class Tenures {
     state.handedOverBy.put(apex, deed);
   }
 
+  /** The island to which a deed of ours has given this zone, while the zone is kept. */
+  public @Nullable String taker(Name apex) {
+    Deed deed = state.handedOverBy.get(apex);
+    return deed == null ? null : deed.holder();
+  }
+
   public void forgetHandOver(Name apex) {
     state.handedOver.remove(apex);
     state.handedOverBy.remove(apex);

@@ -19,8 +19,12 @@ public final class Tails {
     public static final Sent UNASKED = new Sent(Cursor.NONE, 0);
   }
 
-  /** The sequence at which a zone left, and the islands that may still ask. */
-  public record Tail(long last, SortedMap<String, Sent> islands) {}
+  /**
+   * The sequence at which a zone left, and the islands that may still ask.
+   *
+   * @param taker the island that it moved to, if it moved
+   */
+  public record Tail(long last, SortedMap<String, Sent> islands, @Nullable String taker) {}
 
   private final FeedRow row;
 
@@ -34,9 +38,9 @@ public final class Tails {
   }
 
   /** Begins a zone's tail, or makes it longer. */
-  public void extend(Name apex, long last, Set<String> islands) {
+  public void extend(Name apex, long last, Set<String> islands, @Nullable String taker) {
     Tail old = row.tails.get(apex);
-    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands());
+    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands(), taker);
     islands.forEach(island -> tail.islands().putIfAbsent(island, Sent.UNASKED));
     row.tails.put(apex, tail);
   }

@@ -15,8 +15,10 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.journal.Draft;
@@ -71,15 +73,48 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     }
     if (part.isEnd()) {
       context.spendOnZones(1);
-      release(feed, part.apex());
+      if (!passOn(feed, zone, part.onward())) {
+        release(feed, part.apex());
+      }
       context.send(
           origin,
           origin,
           Stream.of(Control.Place.inTail(part.apex(), part.after())),
           Control.Unneeded::new);
     } else if (!apply(part)) {
-      var _ = feed.forks.endDraining(part.apex());
+      Listing last = requireNonNull(feed.forks.endDraining(part.apex()));
+      if (last.id() == Control.Place.UNLISTED) {
+        // This origin began from another file. The replica has nothing that its own origin lacked.
+        new Doubts(context, registry, replicas).release(feed, last);
+      }
     }
+  }
+
+  /**
+   * Makes a drained replica the first version of the zone's next origin, and has it drain there.
+   * Returns false if there is no such origin.
+   */
+  private boolean passOn(Feed feed, Zone zone, TailPart.@Nullable Onward onward) {
+    if (onward == null
+        || !registry.topology().isIsland(onward.island())
+        || List.of(context.island(), feed.origin).contains(onward.island())) {
+      return false;
+    }
+    Name apex = zone.apex();
+    ZoneInfo info = zone.info();
+    Feed next = registry.follow(onward.island());
+    feed.forks.replicaGone(apex);
+    context
+        .ledger()
+        .passTo(
+            apex,
+            new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true),
+            onward.epoch());
+    var shape = new Listing.Shape(apex, onward.epoch(), info.staleAfterMs(), true);
+    next.forks.drain(new Listing(Control.Place.UNLISTED, shape, zone.head().sequence(), 0));
+    next.inquiries.resetTails();
+    replicas.withdraw(next, apex);
+    return true;
   }
 
   /** The whole message, once its last envelope has come. */
@@ -177,8 +212,13 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
   private boolean needs(String origin, Control.Place place) {
     Name apex = place.apex();
     if (place.id() == Control.Place.UNLISTED) {
-      Zone zone = whole(origin, apex);
-      return zone != null && zone.head().sequence() < place.sequence();
+      Zone zone = context.zone(apex); // it may still be an earlier origin's
+      Feed from = registry.feeds.get(origin);
+      return zone != null
+          && zone.whole()
+          && !zone.info().origin().equals(context.island())
+          && (zone.head().sequence() < place.sequence()
+              || (from != null && from.forks.draining().contains(apex)));
     }
     Feed feed = registry.feeds.get(origin);
     boolean wanted =

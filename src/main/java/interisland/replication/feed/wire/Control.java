@@ -45,6 +45,7 @@ public record Control(String origin, long session, Body body) {
   private static final int ASK_TAILS = 35;
   private static final int KEEPING = 36;
   private static final int UNNEEDED = 37;
+  private static final int GO_ROUND = 38;
 
   public sealed interface Body {}
 
@@ -99,6 +100,9 @@ public record Control(String origin, long session, Body body) {
 
   /** The upstream's answer to an {@link Ask}: the origin keeps the history. */
   public record Kept() implements Body {}
+
+  /** From a hub: it cannot pass on a zone that is wanted, so the origin must serve the feed. */
+  public record GoRound() implements Body {}
 
   /** From the upstream: these zones' positions are not in its history. */
   public record Forked(List<Long> ids) implements Body {}
@@ -321,6 +325,7 @@ public record Control(String origin, long session, Body body) {
       case Unneeded spent -> writePlaces(table.u8(UNNEEDED), spent.places());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
+      case GoRound _ -> table.u8(GO_ROUND);
     }
     ByteWriter out = new ByteWriter().text(origin).varint(session);
     Packing.write(out, table);
@@ -397,6 +402,7 @@ public record Control(String origin, long session, Body body) {
       case UNNEEDED -> new Unneeded(places(in));
       case ASK -> new Ask();
       case KEPT -> new Kept();
+      case GO_ROUND -> new GoRound();
       default -> new Other();
     };
   }

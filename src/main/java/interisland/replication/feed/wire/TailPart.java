@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message of a zone's <em>tail</em>: the transactions that a subscriber lacked when the zone left
@@ -14,14 +15,24 @@ import java.util.Arrays;
  * @param transactions 0 for a piece
  * @param chain the zone's hash chain after the transactions
  * @param encoded empty in the message that ends the tail
+ * @param onward only in that message
  */
 public record TailPart(
-    Name apex, long after, int pieces, int transactions, byte[] chain, byte[] encoded) {
+    Name apex,
+    long after,
+    int pieces,
+    int transactions,
+    byte[] chain,
+    byte[] encoded,
+    @Nullable Onward onward) {
+  /** The zone's next origin, which it has left too, and whose tail goes on from this one. */
+  public record Onward(String island, long epoch) {}
+
   /** The session number in its envelopes. */
   public static final long NO_SESSION = 0;
 
-  public static TailPart end(Name apex, long after) {
-    return new TailPart(apex, after, 0, 0, new byte[0], new byte[0]);
+  public static TailPart end(Name apex, long after, @Nullable Onward onward) {
+    return new TailPart(apex, after, 0, 0, new byte[0], new byte[0], onward);
   }
 
   public boolean isEnd() {
@@ -30,15 +41,18 @@ public record TailPart(
 
   /** Each envelope's {@code after} is the offset of its body in the message. */
   public void send(Context context, String island) {
-    byte[] message =
+    ByteWriter out =
         new ByteWriter()
             .sized(apex.wire())
             .varint(after)
             .varint(pieces)
             .varint(transactions)
             .sized(chain)
-            .sized(encoded)
-            .toBytes();
+            .sized(encoded);
+    if (onward != null) {
+      out.text(onward.island).varint(onward.epoch);
+    }
+    byte[] message = out.toBytes();
     for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
       int end = Math.min(message.length, start + FeedEnvelope.MAX_BODY_BYTES);
       var envelope =
@@ -60,6 +74,7 @@ public record TailPart(
         in.count(Integer.MAX_VALUE),
         in.count(Integer.MAX_VALUE),
         in.sized(),
-        in.sized());
+        in.sized(),
+        in.remaining() == 0 ? null : new Onward(in.text(), in.varint()));
   }
 }

@@ -1,0 +1,1 @@
+../known/clients_rig.py

@@ -1,0 +1,1 @@
+../known/cuts_rig.py

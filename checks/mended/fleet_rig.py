@@ -1,0 +1,1 @@
+../known/fleet_rig.py

@@ -1,0 +1,1 @@
+../known/known_rig.py
