@@ -83,6 +83,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   private int sourceCount;
   private Consumer<Source> due = _ -> {};
+  private Runnable allDue = () -> {};
 
   /** Rises each time that the state is replaced. */
   private long reloads;
@@ -175,9 +176,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             troubles.of(apex));
   }
 
-  /** The listener hears of each source that should be checked at once. */
-  void onDue(Consumer<Source> listener) {
-    due = listener;
+  /** The listeners hear of each source that should be checked at once, and when all should be. */
+  void onDue(Consumer<Source> one, Runnable all) {
+    due = one;
+    allDue = all;
   }
 
   boolean isDoubted(Name apex) {
@@ -239,6 +241,14 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
   }
 
+  /** The island was restored, so each catalog may have members that it has forgotten. */
+  public void restored() {
+    compareWhole();
+    sources().stream()
+        .filter(Source::catalog)
+        .forEach(each -> suffixes.setUnread(each.apex(), true));
+  }
+
   static boolean isBehind(@Nullable RefreshFailure trouble) {
     return trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND;
   }
@@ -260,6 +270,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case AddSecondary add -> secondaries.add(add.secondary());
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
+      case UpstreamCommand.CheckAll _ -> allDue.run();
       case Install install -> install(install.source(), () -> zones.install(install));
       case UpstreamCommand.CopyPart part -> {
         requireCurrent(part.source());
@@ -283,6 +294,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
         doubted.put(done.catalog().apex(), null);
+        suffixes.setUnread(done.catalog().apex(), false);
       }
       case Report report -> {
         report.confirmed().forEach(this::confirm);
@@ -332,6 +344,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     doubted.put(apex, null);
     if (old.catalog()) {
+      suffixes.setUnread(apex, false);
       ignored.of(apex).forEach(member -> ignored.remove(member.apex(), apex));
     }
     troubles.set(old, null);
@@ -360,7 +373,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         catalogs.forget(apex);
         due.accept(source);
         rewound.add(apex);
-      } else if (zones.showUnconfirmed(apex)) {
+      } else if (source.catalog()
+          ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
+          : zones.showUnconfirmed(apex)) {
         rewound.add(apex);
       }
     }

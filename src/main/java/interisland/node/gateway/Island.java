@@ -19,6 +19,7 @@ import interisland.replication.partial.Partials;
 import interisland.ticket.Tickets;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The subjects of an island's replicated state, joined to each other. The state loop owns them. */
@@ -70,6 +71,7 @@ public record Island(
     Consumer<Name> boundChanged =
         apex -> {
           feeds.infoChanged(apex);
+          partials.changed(apex, List.of());
           upstream.makeDue(apex);
           outside.boundChanged(apex);
         };
@@ -78,8 +80,7 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
-    state.add(
-        new SerialGuard(state, ledger, suffixes::bars, suffixes.local()::everHad, feeds::released));
+    state.add(new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
     OrderHistory orders = state.add(new OrderHistory(state));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,

@@ -13,6 +13,7 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * #bars} holds for its apex. So is the zone of the overrides, which the first order to resume
  * frees.
  */
-public final class OwnSuffixes implements StateModule<Resume> {
+public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits {
   /** All that is stored, but for the outdated zones. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class State {
@@ -70,11 +71,19 @@ public final class OwnSuffixes implements StateModule<Resume> {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> leftOut = new TreeSet<>();
 
+    /** While the island is paused, the origins whose replicas the operator has let it serve. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<String> served = new TreeSet<>();
+
+    /** The catalogs that have not been read since the restore. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> unreadCatalogs = new TreeSet<>();
+
     /** The closed suffixes that the zone list waits for. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> holdingList = new TreeSet<>();
 
-    /** What is to be resumed, and left out, once the island has its forgotten joins back. */
+    /** What is resumed, and left out. It leaves once the island has its forgotten joins back. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable Switches ordered;
   }
@@ -145,6 +154,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   /** Whether no order to resume has taken effect since a restore. Any thread may call. */
+  @Override
   public boolean isPaused() {
     return paused;
   }
@@ -164,16 +174,69 @@ public final class OwnSuffixes implements StateModule<Resume> {
     return state.paused || state.awaiting.isOn(name);
   }
 
+  /** As {@link #awaitsResume}, but an order that waits for forgotten joins counts already. */
+  public boolean awaitsOrder(Name name) {
+    Boolean resumed = state.ordered == null ? null : state.ordered.setting(name);
+    if (resumed != null) {
+      return !resumed && awaitsResume(name);
+    }
+    return awaitsFirstOrder() || state.awaiting.isOn(name);
+  }
+
+  private boolean awaitsFirstOrder() {
+    return state.paused && state.ordered == null;
+  }
+
+  /** Whether a site or a catalog's member that a restore forgot may lie below an own zone. */
+  public boolean mayLackCuts() {
+    return awaitsJoins.getAsBoolean() || !state.unreadCatalogs.isEmpty();
+  }
+
+  public List<Name> unreadCatalogs() {
+    return List.copyOf(state.unreadCatalogs);
+  }
+
+  /**
+   * Notes whether a catalog may have members that a restore forgot, and says whether that is news.
+   * Only in a command, or before the log runs.
+   */
+  public boolean setUnread(Name catalog, boolean unread) {
+    boolean news =
+        unread ? state.unreadCatalogs.add(catalog) : state.unreadCatalogs.remove(catalog);
+    if (news) {
+      save();
+    }
+    return news;
+  }
+
   private boolean isInOutdatedZone(Name name) {
     Zone zone = outdated.isEmpty() ? null : replica.zones().snapshot().enclosing(name);
     return outdated.contains(name) || (zone != null && outdated.contains(zone.apex()));
   }
 
   /** Whether the own zone with this apex must miss. */
+  @Override
   public boolean bars(Name apex) {
     return (apex.equals(Overrides.APEX) && ownZone(apex) == null)
-        ? state.paused
-        : awaitsResume(apex) || outdated.contains(apex);
+        ? awaitsFirstOrder()
+        : awaitsOrder(apex) || outdated.contains(apex);
+  }
+
+  /**
+   * Whether an origin's replicas must miss. Until the first order to resume, a forgotten local zone
+   * may have shown later serials in their place.
+   */
+  @Override
+  public boolean barsReplicasOf(String origin) {
+    return awaitsFirstOrder() && !state.served.contains(origin);
+  }
+
+  /** Ends {@link #barsReplicasOf} for one origin. Only in a command. */
+  public void serveReplicasOf(String origin) {
+    if (barsReplicasOf(origin)) {
+      state.served.add(origin);
+      save();
+    }
   }
 
   /** The refusal of a change to an own zone that {@link #bars} holds for. */
@@ -195,10 +258,15 @@ public final class OwnSuffixes implements StateModule<Resume> {
    * zones, and adopting that would delete their copies.
    */
   public boolean isSilent() {
-    return state.silent || state.holdingList.stream().anyMatch(this::isOurs);
+    return state.silent || holdsList();
+  }
+
+  private boolean holdsList() {
+    return state.holdingList.stream().anyMatch(this::isOurs);
   }
 
   /** Rises whenever {@link #isClosed} may have changed for any name. */
+  @Override
   public long version() {
     return state.version;
   }
@@ -267,6 +335,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
   public void pause() {
     state.leftOut = new TreeSet<>(leftOut());
     state.restored = true;
+    state.served.clear();
     state.paused = true;
     state.silent = true;
     state.awaiting = Switches.allOff();
@@ -388,6 +457,8 @@ public final class OwnSuffixes implements StateModule<Resume> {
       if (awaitsJoins.getAsBoolean() && !order.noWait()) {
         state.ordered = ordered;
         save();
+        outdateLostZones();
+        barZones();
         return List.of();
       }
       resume(ordered);
@@ -401,6 +472,7 @@ public final class OwnSuffixes implements StateModule<Resume> {
         .forEach(name -> state.awaiting.put(name, true));
     ordered.on().forEach(name -> state.awaiting.put(name, false));
     state.leftOut.clear();
+    state.served.clear();
     state.ordered = null;
     state.paused = false;
     state.silent = false;
@@ -437,7 +509,9 @@ public final class OwnSuffixes implements StateModule<Resume> {
   }
 
   private void showAlarms() {
-    SuffixAlarms.show(replica, isResumeDue(), awaiting(), closed());
+    List<Name> unordered = awaiting().stream().filter(this::awaitsOrder).toList();
+    SuffixAlarms.show(
+        replica, awaitsFirstOrder() || !unordered.isEmpty(), unordered, closed(), holdsList());
   }
 
   /**

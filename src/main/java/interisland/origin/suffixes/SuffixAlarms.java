@@ -11,13 +11,17 @@ final class SuffixAlarms {
   private SuffixAlarms() {}
 
   static void show(
-      StateContext replica, boolean resumeDue, List<Name> awaiting, List<Name> closed) {
+      StateContext replica,
+      boolean resumeDue,
+      List<Name> awaiting,
+      List<Name> closed,
+      boolean holdsList) {
     show(
         replica,
         AlarmKind.AWAITS_RESUME,
         resumeDue,
         () ->
-            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override."
+            ("this island may have forgotten orders, so it neither serves nor publishes its zones under %s, and serves no override or replica."
                     + " `interisland resume` lists them. Repeat any later order that the list shows to be missing,"
                     + " and then `interisland resume` the suffixes that are still this island's, or give --all for all that were not left out before")
                 .formatted(awaiting));
@@ -27,8 +31,11 @@ final class SuffixAlarms {
         !closed.isEmpty(),
         () ->
             ("the names under %s miss at other islands, as this island cannot know what was hidden there."
-                    + " `interisland hide` what must stay here, and then run `interisland publish --suffix %s`")
-                .formatted(closed, closed.getFirst()));
+                        + " `interisland hide` what must stay here, and then run `interisland publish --suffix %s`")
+                    .formatted(closed, closed.getFirst())
+                + (holdsList
+                    ? ". Until then no island is offered the new epoch, so the changes of this island's other suffixes wait too"
+                    : ""));
   }
 
   private static void show(
