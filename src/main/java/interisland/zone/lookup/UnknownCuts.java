@@ -45,7 +45,7 @@ public final class UnknownCuts {
   /** Whether the zone's verdict on a name may not be given. */
   static boolean doubts(Zones zones, Zone zone, Verdict.Kind kind, byte[] name, int length) {
     return mayHide(zones, zone, name, length)
-        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, Name.fromWire(name, 0)));
+        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0)));
   }
 
   /**
@@ -53,7 +53,13 @@ public final class UnknownCuts {
    * it have never been heard. Once they have, each stays known through a move or a closure. The
    * same goes for an own zone whose cuts a restore may have forgotten.
    */
-  private static boolean isGuess(Zones zones, Zone zone, Name name) {
+  private static boolean isGuess(Zones zones, Zone zone, Verdict.Kind kind, Name name) {
+    String origin = zone.info().origin();
+    if (requireNonNull(zones.claim(name)).island().equals(origin)
+        && zones.confirmedAt(origin) != Zones.ALWAYS) {
+      // A replica behind a folded seam may lack a name that its wildcard now stands for.
+      return kind == Verdict.Kind.EXISTS && zone.whole() && !zone.exists(name);
+    }
     Claim claim = requireNonNull(zones.claim(name));
     Claim.State state = claim.state();
     boolean forgotten =

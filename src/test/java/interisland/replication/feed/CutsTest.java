@@ -290,6 +290,21 @@ class CutsTest {
   }
 
   @Test
+  void norDoesTheWildcardOfAReplicaBehindThatSeamAnswerIt() {
+    earth.update(EARTH, List.of(), List.of("*.earth."));
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.add(FARM, NAMES);
+    earth.update(EARTH, List.of(), NAMES);
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+    sea.run(3000);
+
+    assertThat(hub.status(WWW)).isEqualTo(Answer.Status.MISS);
+    expect(hub, WWW, Answer.Status.OK);
+  }
+
+  @Test
   void aHeldDenialComesBackUnaskedAfterAHide() {
     earth.add(FARM, NAMES);
     expect(mars, "absent.earth.", Answer.Status.NXDOMAIN);

@@ -222,6 +222,29 @@ class PartingTest {
     assertMarsGetsEverySerial(luna);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesHidingAfterAMoveOrAnotherHide(boolean moves) {
+    startAndCutMarsOff();
+    edit(earth, 3);
+    Island holder = moves ? luna : earth;
+    if (moves) {
+      move(earth, luna);
+    } else {
+      hideAndPublish(earth);
+    }
+    edit(holder, 3);
+    hideAndPublish(holder);
+    edit(holder, 3);
+
+    assertMarsGetsEverySerial(holder);
+  }
+
+  private static void hideAndPublish(Island origin) {
+    origin.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    origin.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+  }
+
   private void startWithTitan() {
     sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-titan", "mars-titan");
     var _ = sea.found("titan");

@@ -92,6 +92,11 @@ public record Partings(Context context, Registry registry) {
    * just as the tail leaves it, the tail may hold what the operator meant to keep back.
    */
   void hiddenOrPublished(Name apex) {
+    Listing listing = registry.own().catalog.get(apex);
+    if (listing != null && !listing.hasMoved()) {
+      return; // all of it was published, and the next heartbeat extends the tail
+    }
+
     Zone zone = context.zone(apex);
     if (zone == null
         || !isOurs(apex)

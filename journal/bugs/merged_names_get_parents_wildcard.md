@@ -1,0 +1,13 @@
+# Merged names got their parent's wildcard
+
+Found by an independent check, with the script `merged_names_get_parents_wildcard`.
+
+**How it showed.** A whole replica behind a folded seam gave its wildcard's address for a merged name.
+
+**Cause.** `UnknownCuts` doubted only its denials.
+
+**Fix.** It doubts its wildcards too.
+
+**Test.** `CutsTest.norDoesTheWildcardOfAReplicaBehindThatSeamAnswerIt`.
+
+**Cost.** Those wildcards miss until the replica reaches the seam, also after a `hide`.
