@@ -8,7 +8,7 @@ With --control Mars subscribes to the zone.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 
 from reports_rig import *
-from clients_rig import Resolver, RESOLVER, errors, get
+from clients_rig import get
 
 NAME = "1.0.0.10.in-addr.arpa."
 federation(
