@@ -22,7 +22,8 @@ public record Deed(Name suffix, long generation, long since, String holder, Stri
   static final Comparator<Deed> BY_AGE =
       Comparator.comparingLong(Deed::generation)
           .thenComparing(Deed::holder)
-          .thenComparingLong(Deed::since);
+          .thenComparingLong(Deed::since)
+          .thenComparing(Deed::giver);
 
   /** The deed that a party's entry gives it. */
   public static Deed first(Name suffix, String holder) {

@@ -87,6 +87,13 @@ public record Federation(
     return new Federation(parties, contacts, versions, titles, other);
   }
 
+  /** Raises each of these subjects to its version, unless ours is higher. */
+  public Federation withVersions(Map<String, Long> others) {
+    Map<String, Long> merged = new TreeMap<>(versions);
+    others.forEach((subject, version) -> merged.merge(subject, version, Math::max));
+    return new Federation(parties, contacts, merged, titles, excerpt);
+  }
+
   public Federation withContacts(List<Contact> others) {
     return new Federation(parties, others, versions, titles, excerpt);
   }

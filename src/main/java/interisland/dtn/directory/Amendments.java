@@ -34,9 +34,7 @@ final class Amendments {
 
   /** A version never falls, so that an older statement cannot undo a change. */
   static Federation apply(Federation before, Statement.Body body, long version) {
-    if (version < 0 || version > Federation.MAX_VERSION) {
-      throw invalid("the version of '" + body.subject() + "' is out of range");
-    }
+    requireInRange(body.subject(), version);
     List<Party> parties = new ArrayList<>(before.parties());
     List<Contact> contacts = before.contacts();
     switch (body) {
@@ -58,6 +56,9 @@ final class Amendments {
     Map<String, Long> versions = new TreeMap<>(before.versions());
     if (version > body.versionIn(before)) {
       versions.put(body.subject(), version);
+    }
+    if (body instanceof Statement.Terms terms) {
+      RetiredNumbers.follow(versions, terms, before.party(terms.name()));
     }
     if (body instanceof Statement.Contacts) {
       versions
@@ -111,6 +112,35 @@ final class Amendments {
     return Stream.concat(bodies.stream(), last.stream())
         .filter(body -> body.versionIn(export) > body.versionIn(known))
         .toList();
+  }
+
+  /**
+   * Adds what is left of the parties that neither federation has: their retired numbers, and the
+   * versions that keep an old statement from bringing them back.
+   */
+  static Federation withRemains(Federation known, Federation other) {
+    Set<String> present =
+        Stream.concat(known.parties().stream(), other.parties().stream())
+            .map(Party::name)
+            .collect(Collectors.toSet());
+    Map<String, Long> remains = new TreeMap<>();
+    other
+        .versions()
+        .forEach(
+            (subject, version) -> {
+              List<String> named = Statement.partiesOf(subject);
+              if (named.size() == 1 && !present.contains(named.getFirst())) {
+                requireInRange(subject, version);
+                remains.put(subject, version);
+              }
+            });
+    return known.withVersions(remains);
+  }
+
+  private static void requireInRange(String subject, long version) {
+    if (version < 0 || version > Federation.MAX_VERSION) {
+      throw invalid("the version of '" + subject + "' is out of range");
+    }
   }
 
   private static boolean givesUpSuffix(Federation federation, Statement.Body body) {

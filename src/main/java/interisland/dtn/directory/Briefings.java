@@ -40,6 +40,9 @@ final class Briefings {
     /** Whether the site has outgrown its excerpt, and is sent every statement. */
     boolean complete;
 
+    /** Whether a complete briefing has given it the statements that it was spared. */
+    boolean hasLog;
+
     NavigableSet<String> topics = new TreeSet<>();
     List<Name> names = List.of();
     List<ZonePattern> patterns = List.of();
@@ -54,7 +57,7 @@ final class Briefings {
     NavigableSet<Name> owedAnswers = new TreeSet<>();
 
     boolean isOwed() {
-      return owedAll || !owedTopics.isEmpty() || !owedAnswers.isEmpty();
+      return owedAll || (complete && !hasLog) || !owedTopics.isEmpty() || !owedAnswers.isEmpty();
     }
 
     Stream<String> wished(FleetIndex index) {
@@ -104,6 +107,13 @@ final class Briefings {
     return accounts.keySet();
   }
 
+  /** The sites that are to be kept told. One that has gone to another headquarters is not. */
+  Stream<String> served() {
+    return accounts.values().stream()
+        .filter(account -> account.complete || index().isSite(account.site))
+        .map(account -> account.site);
+  }
+
   boolean isBriefed(String party) {
     Account account = accounts.get(party);
     return account != null && !account.complete;
@@ -146,8 +156,7 @@ final class Briefings {
 
   /** Has every site told what {@link #withoutVacancies} left out. */
   void oweVacancies() {
-    log.append(
-        new Aside.Briefing(index().only(List.of()), false, areas(), List.of()), Audience.BRIEFED);
+    log.append(Aside.Briefing.forAll(index(), List.of(), areas()), Audience.BRIEFED);
     for (Account account : List.copyOf(accounts.values())) {
       if (account.complete || !account.names.isEmpty()) {
         account.owedAll |= account.complete;
@@ -201,8 +210,9 @@ final class Briefings {
     Account account = accounts.getOrDefault(site, new Account());
     account.owedAll |= first || account.site.isEmpty();
     account.site = site;
-    if (wish.everything() || !index.isSite(site)) {
+    if (wish.everything() || mayPassOn(site, index)) {
       account.outgrow();
+      account.hasLog &= !Boolean.TRUE.equals(wish.lacksLog()) || isLogOnItsWay(site);
     } else if (!account.complete) {
       names.stream().filter(it -> !account.names.contains(it)).forEach(account.owedAnswers::add);
       account.owedAnswers.retainAll(names);
@@ -215,6 +225,13 @@ final class Briefings {
               .toList());
     }
     save(account);
+  }
+
+  private boolean isLogOnItsWay(String site) {
+    return log.after(List.of(Audience.only(site)), 0)
+        .map(StatementLog.Row::signed)
+        .filter(Aside::isOne)
+        .anyMatch(it -> Aside.read(it) instanceof Aside.Briefing told && told.log() != null);
   }
 
   /** Has a site told of another that writes to it, and says whether that is news. */
@@ -238,10 +255,11 @@ final class Briefings {
    */
   List<String> write(String party) {
     Account account = accounts.get(party);
-    if (account == null || !account.isOwed()) {
-      return List.of();
-    }
-    FleetIndex index = index();
+    return account == null || !account.isOwed() ? List.of() : write(account, index());
+  }
+
+  private List<String> write(Account account, FleetIndex index) {
+    String party = account.site;
     Federation part =
         account.complete
             ? index.federation
@@ -250,7 +268,16 @@ final class Briefings {
                 : index.only(account.owedTopics);
     List<Name> answered = List.copyOf(account.owedAll ? account.names : account.owedAnswers);
     log.append(
-        new Aside.Briefing(part, account.complete, index.areas, answered), Audience.only(party));
+        new Aside.Briefing(
+            part,
+            account.complete,
+            index.areas,
+            answered,
+            false,
+            index.federation.version(Statement.PLAN),
+            account.complete && !account.hasLog ? log.statements() : null),
+        Audience.only(party));
+    account.hasLog = account.complete;
     List<String> told = List.copyOf(account.owedTopics);
     account.owedAll = false;
     account.owedTopics.clear();
@@ -279,10 +306,16 @@ final class Briefings {
     if (heardByAll && statements.stream().noneMatch(Briefings::isPlan)) {
       revealed = changed.stream().filter(before::isTopic).toList();
     }
+    if (heardByAll) {
+      // Such a statement may stand only after what a site is owed, as the removal of a rival.
+      for (Account account : List.copyOf(accounts.values())) {
+        if (!account.owedTopics.isEmpty() && before.isSite(account.site)) {
+          var _ = write(account, before);
+        }
+      }
+    }
     if (!revealed.isEmpty() || !before.areas.equals(after.areas)) {
-      log.append(
-          new Aside.Briefing(before.only(revealed), false, after.areas, List.of()),
-          Audience.BRIEFED);
+      log.append(Aside.Briefing.forAll(before, revealed, after.areas), Audience.BRIEFED);
     }
     boolean replanned = statements.stream().anyMatch(it -> isPlan(it) && !after.isCore(it.body()));
     for (Account account : List.copyOf(accounts.values())) {
@@ -312,6 +345,9 @@ final class Briefings {
       accounts.remove(account.site);
       store.delete(key(account.site));
       log.dropAsides(account.site, log.end());
+    } else if (!account.complete && mayPassOn(account.site, index)) {
+      account.outgrow();
+      save(account);
     } else if (!account.complete) {
       List<String> news =
           Stream.of(Stream.of(account.site), account.topics.stream(), account.wished(index))
@@ -323,6 +359,10 @@ final class Briefings {
         save(account);
       }
     }
+  }
+
+  private static boolean mayPassOn(String party, FleetIndex index) {
+    return !index.isSite(party) && FleetIndex.hubOf(index.federation, party) == null;
   }
 
   private FleetIndex index() {

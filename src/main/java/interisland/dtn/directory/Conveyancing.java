@@ -4,13 +4,16 @@ import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.federation.Title;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +27,31 @@ final class Conveyancing {
 
   /**
    * What an authority must state before it changes the parties' entries. A suffix that no deed has
-   * ever governed needs nothing, since its entry gives it generation 0.
+   * ever governed needs nothing, since its entry gives it generation 0. A suffix that the order
+   * does not bear on stays as it is, whatever a local entry says.
    */
-  static List<Statement.Transfer> ordered(Federation before, Federation after, long now) {
+  static List<Statement.Transfer> ordered(
+      Federation before, Federation after, List<Statement.Body> order, long now) {
     Set<String> islands = after.islands();
     Deeds held = before.deeds();
     Deeds wanted = after.wishes();
+    Deeds wantedBefore = before.wishes();
+    Set<String> stated =
+        order.stream()
+            .flatMap(
+                body ->
+                    body instanceof Statement.Terms terms
+                        ? Stream.of(terms.name())
+                        : Stream.empty())
+            .collect(Collectors.toCollection(HashSet::new));
     List<Statement.Transfer> transfers = new ArrayList<>();
     for (Name suffix : suffixes(before, after)) {
       Deed deed = held.of(suffix);
-      if (deed == null) {
+      String chosen = wanted.holder(suffix);
+      boolean ordered =
+          stated.contains(chosen) || !Objects.equals(chosen, wantedBefore.holder(suffix));
+      if (deed == null
+          || !(ordered || (stated.contains(deed.holder()) && !islands.contains(deed.holder())))) {
         continue;
       }
       Deed own = held.at(suffix);
@@ -45,7 +63,9 @@ final class Conveyancing {
         String taker = Objects.requireNonNullElse(wanted.holder(suffix), deed.holder());
         boolean onlyInItsEntry = title == null && wanted.at(suffix) == null;
         if (onlyInItsEntry || !taker.equals(promised(title, own))) {
-          transfers.add(new Statement.Offered(suffix, own, new Title.Offer(generation, taker)));
+          transfers.add(
+              new Statement.Offered(
+                  suffix, own, new Title.Offer(generation, taker), deed.holder()));
         }
       } else {
         String taker = Objects.requireNonNullElse(wanted.holder(suffix), Deed.NOBODY);
@@ -57,6 +77,15 @@ final class Conveyancing {
       }
     }
     return transfers;
+  }
+
+  /** Those of these parties to which the entries give a suffix that nobody is moving to them. */
+  static Set<String> owed(Federation known, List<Party> parties) {
+    List<Statement.Body> order = parties.stream().<Statement.Body>map(Statement.Terms::of).toList();
+    Deeds wanted = known.wishes();
+    return ordered(known, known, order, 0).stream()
+        .flatMap(transfer -> Stream.ofNullable(wanted.holder(transfer.title().suffix())))
+        .collect(Collectors.toSet());
   }
 
   private static @Nullable String promised(@Nullable Title title, @Nullable Deed deed) {

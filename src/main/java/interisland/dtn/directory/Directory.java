@@ -109,6 +109,25 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return federationState().inbox.take();
   }
 
+  /**
+   * Refuses a site whose first zones another island would have to sign over before it is formed.
+   */
+  public void requireFormable(Party site) {
+    Federation known = federation();
+    for (Name suffix : site.suffixes()) {
+      String holder = known.holder(suffix);
+      if (holder != null
+          && !List.of(replica.island(), site.name()).contains(holder)
+          && known.isIsland(holder)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            ("%s is held by %s, so a site could not be formed with it. Add the site with another"
+                    + " suffix, and then move this one to it with `interisland party add`")
+                .formatted(suffix, holder));
+      }
+    }
+  }
+
   /** What a site that has just been added here is to be founded from. */
   public Federation excerptOf(String site) {
     return Amendments.inForce(federationState().briefings.excerptOf(site));
@@ -308,14 +327,27 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   private List<Statement.Body> introductions(DirectoryCommand.Introduce order) {
     List<Statement.Body> bodies = new ArrayList<>();
+    // An unchanged entry is stated again only if a suffix has yet to follow it.
+    Set<String> owed = Conveyancing.owed(federation(), order.file().parties());
     for (Party party : order.file().parties()) {
       Party old = federation().party(party.name());
       if (order.replaceKeys() && isPassedOver(party, order)) {
         continue;
       }
+      Statement.Terms terms = Statement.Terms.of(party);
       if (old == null
-          || (!order.replaceKeys() && !Statement.Terms.of(old).equals(Statement.Terms.of(party)))) {
-        bodies.add(Statement.Terms.of(party));
+          && order.file().parties().size() > 1
+          && terms.versionIn(order.file()) < terms.versionIn(federation())) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            party.name()
+                + " has been removed. To add it again, give its entry in a file of its own;"
+                + " otherwise leave it out");
+      }
+      if (old == null
+          || (!order.replaceKeys()
+              && (owed.contains(party.name()) || !Statement.Terms.of(old).equals(terms)))) {
+        bodies.add(terms);
       }
       if (old == null || order.replaceKeys()) {
         bodies.add(new Statement.Keys(party.name(), party.keys()));

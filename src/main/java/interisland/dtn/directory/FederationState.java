@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -47,6 +48,9 @@ final class FederationState {
   /** An empty row that says that the plan here is an operator's own, and others may not have it. */
   private static final byte[] LOCAL_PLAN = Keyspace.DIRECTORY.key(12).toBytes();
 
+  /** An empty row that says that a statement beyond the excerpt came from another than its hub. */
+  private static final byte[] PASSED_OVER = Keyspace.DIRECTORY.key(19).toBytes();
+
   private static final AlarmKind REJECTED = AlarmKind.DIRECTORY_REJECTED;
 
   /**
@@ -55,7 +59,11 @@ final class FederationState {
    * @param federation its plan may name parties that are not here, or no longer
    * @param switchedAt when we began to speak with the newest of our listed keys, or 0
    */
-  private record Contents(Federation federation, List<String> privateKeys, long switchedAt) {}
+  private record Contents(Federation federation, List<String> privateKeys, long switchedAt) {
+    Contents with(Federation other) {
+      return new Contents(other, privateKeys, switchedAt);
+    }
+  }
 
   private record Known(Contents contents, Topology topology) {}
 
@@ -191,6 +199,11 @@ final class FederationState {
           Refusal.Reason.CONFLICT,
           self + " was a site, and waits for the whole directory from its headquarters");
     }
+    for (Statement.Body body : bodies) {
+      if (body instanceof Statement.Terms(_, Party entry) && entry != null) {
+        RetiredNumbers.requireFree(store, federation(), entry);
+      }
+    }
     // A party that has lost a suffix to a rival must not get it back when the rival gives it up.
     Set<Party> stated = new HashSet<>(contents().federation().parties());
     Stream<Statement.Body> losers =
@@ -201,13 +214,17 @@ final class FederationState {
                 terms -> bodies.stream().noneMatch(body -> body.subject().equals(terms.subject())))
             .map(Statement.Body.class::cast);
     List<Statement> statements =
-        Stream.concat(losers, bodies.stream())
+        Stream.of(
+                losers,
+                PlanChanges.orphanedBy(bodies, contents().federation()).stream(),
+                bodies.stream())
+            .flatMap(each -> each)
             .map(body -> new Statement(self, Math.max(now, lastVersion(body) + 1), body))
             .toList();
     Federation wanted = Amendments.settled(amended(contents(), statements).federation());
     // The offers go first, so that no party takes a changed entry for a move.
     Stream<Statement> transfers =
-        Conveyancing.ordered(federation(), wanted, now).stream()
+        Conveyancing.ordered(federation(), wanted, bodies, now).stream()
             .map(transfer -> new Statement(self, transfer.generation(), transfer));
     issue(Stream.concat(transfers, statements.stream()).toList(), contents());
   }
@@ -276,6 +293,9 @@ final class FederationState {
     for (Statement.Body body : newer) {
       next = amended(next, body, export.version(body.subject()));
     }
+    if (!export.contacts().isEmpty()) { // only a whole export shows who was removed
+      next = next.with(Amendments.withRemains(next.federation(), export));
+    }
     overrule(next, bodies, export);
     newer.forEach(body -> store.put(provisional(body.subject()), new byte[0]));
   }
@@ -316,10 +336,22 @@ final class FederationState {
   }
 
   /** Takes a briefing's part of the federation. The excerpt is null if nothing is now left out. */
-  void learn(Federation part, @Nullable Excerpt excerpt) {
-    Federation merged = Learning.merge(contents().federation(), part).withExcerpt(excerpt);
+  void learn(
+      String authority, Aside.Briefing briefing, Function<Federation, @Nullable Excerpt> excerpt) {
+    Federation learnt = Learning.merge(contents().federation(), briefing);
+    Federation merged = learnt.withExcerpt(excerpt.apply(learnt));
     boolean sameKeys = merged.version(Statement.Keys.subjectOf(self)) == keysVersion(self);
     save(requireSelf(new Contents(merged, contents().privateKeys(), sameKeys ? switchedAt() : 0)));
+    clearAlarms(authority);
+  }
+
+  /** Says, once, that the excerpt has ended, and that statements were passed over because of it. */
+  boolean takeNeedToReread() {
+    boolean needed = federation().excerpt() == null && store.get(PASSED_OVER) != null;
+    if (needed) {
+      store.delete(PASSED_OVER);
+    }
+    return needed;
   }
 
   /** Takes the deeds and offers that are newer in an export. */
@@ -331,8 +363,7 @@ final class FederationState {
   }
 
   private static Contents withTitles(Contents before, List<Title> titles) {
-    return new Contents(
-        before.federation().withTitles(titles), before.privateKeys(), before.switchedAt());
+    return before.with(before.federation().withTitles(titles));
   }
 
   /**
@@ -400,12 +431,13 @@ final class FederationState {
 
   private void accept(String neighbour, Statement.Signed signed, List<Statement.Body> news) {
     Statement statement = signed.read();
-    boolean logged = log.covers(statement.logSubject(), statement.version());
+    boolean outbids = log.isOutbidBy(statement, signed);
+    boolean logged = !outbids && log.covers(statement.logSubject(), statement.version());
     // Some of several parts may have been rejected, and are judged anew.
-    if (logged && statement.parts().size() == 1) {
+    if (logged && statement.parts().size() == 1 && isKnown(statement).test(latest().federation())) {
       return;
     }
-    if (isBeyondExcerpt(statement.issuer())) {
+    if (passesOver(neighbour, statement.issuer())) {
       return;
     }
     Federation before = latest().federation();
@@ -417,7 +449,7 @@ final class FederationState {
     int newsBefore = news.size();
     List<String> rejections = new ArrayList<>();
     for (Statement part : statement.parts()) {
-      rejection(() -> take(neighbour, part, fault, news)).ifPresent(rejections::add);
+      rejection(() -> take(neighbour, part, fault, outbids, news)).ifPresent(rejections::add);
     }
     if (news.size() > newsBefore) {
       clearAlarms(neighbour);
@@ -426,31 +458,46 @@ final class FederationState {
     if (!routine) {
       saveTaken();
     }
+    boolean rival = statement.body() instanceof Statement.Transfer && news.size() > newsBefore;
     // Even if we had it from a file, those behind us may not have.
-    if (rejections.size() < statement.parts().size() && fault == null && !logged) {
+    if (rejections.size() < statement.parts().size() && fault == null && (!logged || rival)) {
       var audiences = briefings.prepare(before, latest().federation(), List.of(statement));
       log.append(statement, signed, audiences.apply(statement));
     }
   }
 
   /** A neighbour may not know yet that this site holds an excerpt, and send it everything. */
-  private boolean isBeyondExcerpt(String party) {
+  private boolean passesOver(String neighbour, String party) {
     Federation known = latest().federation();
-    return known.excerpt() != null && known.party(party) == null;
+    boolean beyond = known.excerpt() != null && known.party(party) == null;
+    if (beyond && !neighbour.equals(FleetIndex.hubOf(known, self))) {
+      store.put(PASSED_OVER, new byte[0]);
+    }
+    return beyond;
+  }
+
+  private boolean isRemoved(String party) {
+    Federation known = latest().federation();
+    return known.party(party) == null && new Statement.Terms(party, null).versionIn(known) > 0;
   }
 
   /** Throws if the statement is news and cannot stand. */
   private void take(
-      String neighbour, Statement statement, @Nullable String fault, List<Statement.Body> news) {
+      String neighbour,
+      Statement statement,
+      @Nullable String fault,
+      boolean outbids,
+      List<Statement.Body> news) {
     Statement.Body body = statement.body();
-    if (body instanceof Statement.Keys keys && isBeyondExcerpt(keys.name())) {
+    if (body instanceof Statement.Keys keys
+        && (isRemoved(keys.name()) || passesOver(neighbour, keys.name()))) {
       return;
     }
     Predicate<Federation> isKnown = isKnown(statement);
     boolean replaces =
         statement.version() == body.versionIn(latest().federation())
             && fault == null
-            && replacesExport(body);
+            && (outbids || replacesExport(body));
     if (isKnown.test(latest().federation()) && !replaces) {
       if (fault == null
           && body instanceof Statement.Conveyed conveyed
@@ -650,10 +697,10 @@ final class FederationState {
     return contents;
   }
 
-  private void save(Contents contents) {
+  private void save(Contents next) {
+    Contents contents = next.with(RetiredNumbers.withRows(store, next.federation()));
     if (isFounded()) {
       RetiredKeys.record(store, contents().federation(), contents.federation());
-      RetiredNumbers.record(store, contents().federation(), contents.federation());
     }
     store.put(KEY, Cbor.encode(contents));
     known = index(contents);

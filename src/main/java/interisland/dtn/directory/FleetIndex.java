@@ -238,10 +238,8 @@ final class FleetIndex {
             .orElseGet(title.suffix()::toString);
   }
 
-  /** After its first word, a subject names its parties. */
   private String topicOfSubject(String subject) {
-    int space = subject.indexOf(' ');
-    return space < 0 ? CORE : topicOf(subject.substring(space + 1).split(" ", -1));
+    return topicOf(Statement.partiesOf(subject).toArray(String[]::new));
   }
 
   boolean has(String party) {

@@ -196,10 +196,15 @@ final class Gossip {
     return wishes.isDue(authority == null ? GossipState.NOTHING : peer(authority).has());
   }
 
+  /** In a new life, a headquarters that the site goes or returns to briefs it in full. */
   void wish() {
     if (isWishDue()) {
+      String former = wishes.authority();
       wishes.write();
       indexed = null;
+      if (former != null && !former.equals(wishes.authority())) {
+        renew(life);
+      }
     }
   }
 
@@ -357,6 +362,9 @@ final class Gossip {
       federationState.alarms.clear(UNANSWERED, from);
     }
     save(peer);
+    if (federationState.takeNeedToReread()) {
+      renew(life);
+    }
   }
 
   private void receive(GossipState peer, Notice notice) {
@@ -367,13 +375,16 @@ final class Gossip {
       }
       return;
     }
-    if (notice.life() > peer.life && peer.life != 0) {
-      peer.restart();
-      batches.forget(peer.name);
+    if (notice.life() > peer.life) {
       briefings.oweAll(peer.name);
+      if (peer.life != 0) {
+        peer.restart();
+        batches.forget(peer.name);
+      }
     }
     peer.life = notice.life();
     if (notice.readerLife() != 0 && notice.readerLife() != life) {
+      acknowledge(peer); // it may hear of our new life in no other way
       return;
     }
     switch (notice.body()) {
@@ -385,6 +396,10 @@ final class Gossip {
           peer.hailed = false;
           peer.confirmed =
               Math.max(peer.confirmed, Math.min(ack.position(), federationState.log.end()));
+          if (peer.strayed && !isBehind(peer)) {
+            peer.strayed = false;
+            indexed = null;
+          }
           if (briefings.sites().contains(peer.name)) {
             federationState.log.dropAsides(peer.name, peer.confirmed);
           }
@@ -415,8 +430,14 @@ final class Gossip {
       peer.read = Math.max(peer.read, batch.get().to());
       took = true;
     }
-    if (took) {
+    // One that is no neighbour hears of a new life of ours in no other way.
+    boolean stranger = peer.confirmed == GossipState.NOTHING && !neighbours().contains(peer.name);
+    if (took || stranger) {
       acknowledge(peer);
+    }
+    if (took && stranger) {
+      peer.strayed = true;
+      neighbours.add(peer.name);
     }
   }
 
@@ -464,7 +485,7 @@ final class Gossip {
         briefings.hear(peer.name, wish, peer.read == 0);
         indexed = neighbours.contains(peer.name) ? indexed : null;
       }
-      case Aside.Briefing briefing -> wishes.hear(briefing);
+      case Aside.Briefing briefing -> wishes.hear(peer.name, briefing);
       case Aside.Deposit deposit -> federationState.log.keepFor(peer.name, deposit.statement());
     }
   }
@@ -506,8 +527,8 @@ final class Gossip {
   }
 
   /**
-   * The custodians that we have contacts with, straight or through agents, and the parties that we
-   * brief or are briefed by.
+   * The custodians that we have contacts with, straight or through agents, the parties that we
+   * brief or are briefed by, and those that have strayed to us.
    */
   private NavigableSet<String> neighbours() {
     Topology topology = federationState.topology();
@@ -523,7 +544,9 @@ final class Gossip {
           }
         }
       }
-      Stream.concat(briefings.sites().stream(), Stream.ofNullable(wishes.authority()))
+      Stream<String> strays = peers.values().stream().filter(it -> it.strayed).map(it -> it.name);
+      Stream.of(briefings.served(), Stream.ofNullable(wishes.authority()), strays)
+          .flatMap(names -> names)
           .filter(topology::has)
           .forEach(neighbours::add);
     }

@@ -43,6 +43,10 @@ final class GossipState {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean listening;
 
+  /** Whether the party takes us for a neighbour by an old plan, and has yet to get our log. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean strayed;
+
   /** The version of our keys that the party knows, and the one that we last asked about. */
   long keysKnown = NOTHING;
 

@@ -6,6 +6,7 @@ import interisland.federation.Party;
 import interisland.federation.Title;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Adds to a site's directory what a briefing has that is newer, or that the site lacks. */
@@ -18,7 +19,8 @@ final class Learning {
     this.part = part;
   }
 
-  static Federation merge(Federation known, Federation part) {
+  static Federation merge(Federation known, Aside.Briefing briefing) {
+    Federation part = briefing.part();
     if (!part.titles().stream().allMatch(Title::isValid)) {
       throw Refusal.invalid("a suffix's deed or offers are not valid");
     }
@@ -27,8 +29,8 @@ final class Learning {
     part.parties().stream()
         .sorted(Comparator.comparing(party -> !party.authority()))
         .forEach(learning::take);
-    learning.takePlan();
-    return learning.known.withTitles(part.titles());
+    learning.takePlan(Objects.requireNonNullElse(briefing.plan(), Long.MAX_VALUE));
+    return Amendments.withRemains(learning.known, part).withTitles(part.titles());
   }
 
   /** A removed party leaves only the version of its terms. */
@@ -57,7 +59,8 @@ final class Learning {
     }
   }
 
-  private void takePlan() {
+  /** A link that a later plan than the writer's has left out stays ended. */
+  private void takePlan(long writersPlan) {
     Statement.Contacts plan = new Statement.Contacts(part.contacts());
     if (isNewer(plan)) {
       apply(plan);
@@ -66,7 +69,9 @@ final class Learning {
     Map<String, Statement.Linked> links = PlanChanges.links(part.contacts());
     PlanChanges.amendments(part).forEach(link -> links.putIfAbsent(link.subject(), link));
     for (Statement.Linked link : links.values()) {
-      if (isNewer(link) || (!held.contains(link.subject()) && !isOlder(link))) {
+      long version = Math.max(link.versionIn(part), writersPlan);
+      boolean current = !isOlder(link) && version >= link.versionIn(known);
+      if (isNewer(link) || (!held.contains(link.subject()) && current)) {
         apply(link);
       }
     }

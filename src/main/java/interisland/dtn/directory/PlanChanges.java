@@ -1,7 +1,9 @@
 package interisland.dtn.directory;
 
 import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.federation.plan.Contact;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,27 @@ final class PlanChanges {
     return after.size() <= FEW_CONTACTS || changed.isEmpty() || 2 * unchanged < old.size()
         ? List.of(new Statement.Contacts(after))
         : changed;
+  }
+
+  /**
+   * The ends of the links that an order would leave in the plan for a party which it removes, or
+   * which is absent until it adds it. They would else come into force for a party of that name.
+   */
+  static List<Statement.Body> orphanedBy(List<Statement.Body> order, Federation stated) {
+    Set<String> absent = new HashSet<>();
+    for (Statement.Body body : order) {
+      if (body instanceof Statement.Terms(String name, Party party)
+          && (party == null || stated.party(name) == null)) {
+        absent.add(name);
+      }
+    }
+    Map<String, Statement.Linked> links =
+        links(
+            stated.contacts().stream()
+                .filter(each -> absent.contains(each.from()) || absent.contains(each.to()))
+                .toList());
+    order.forEach(body -> links.remove(body.subject()));
+    return links.values().stream().<Statement.Body>map(Statement.Linked::ended).toList();
   }
 
   /** By subject, in the order of their first contacts. */

@@ -1,38 +1,101 @@
 package interisland.dtn.directory;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The node numbers of removed parties. Such a party may still be running, and sending bundles. */
+/**
+ * The node numbers of removed parties. Such a party may still be running, and sending bundles. Each
+ * has a mark such as {@code retired-5 luna} among the federation's versions, so exports carry it.
+ */
 final class RetiredNumbers {
+  /** Format 5 has a row for each number, which does not say whose it was. */
+  private static final byte[] ROWS = Keyspace.DIRECTORY.key(17).toBytes();
+
+  private static final String UNNAMED = "-";
+
   private RetiredNumbers() {}
 
-  static void record(Store store, Federation before, Federation after) {
-    Set<Long> used = numbers(after);
-    before.parties().stream()
-        .filter(party -> !used.contains(party.number()))
-        .forEach(party -> store.put(key(party.number()), new byte[0]));
+  /** Marks the number of a party that these terms remove, or unmarks one that they give back. */
+  static void follow(Map<String, Long> versions, Statement.Terms terms, @Nullable Party old) {
+    Party party = terms.party();
+    if (party != null) {
+      versions.remove(prefix(party.number()) + party.name());
+    } else if (old != null) {
+      versions.put(prefix(old.number()) + old.name(), 0L);
+    }
+  }
+
+  /** Moves the rows of format 5 from the store into the federation. */
+  static Federation withRows(Store store, Federation federation) {
+    Map<String, Long> marks = rows(store);
+    if (marks.isEmpty()) {
+      return federation;
+    }
+    store.deletePrefix(ROWS);
+    return federation.withVersions(marks);
+  }
+
+  /** Refuses a new entry with a retired number, unless that may be its party's own. */
+  static void requireFree(Store store, Federation federation, Party entry) {
+    String prefix = prefix(entry.number());
+    boolean returns = Statement.Terms.of(entry).versionIn(federation) > 0;
+    if (federation.party(entry.name()) == null
+        && subjects(store, federation)
+            .filter(subject -> subject.startsWith(prefix))
+            .map(mark -> mark.substring(prefix.length()))
+            .anyMatch(owner -> owner.equals(UNNAMED) ? !returns : !owner.equals(entry.name()))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          entry.number()
+              + " was the number of a removed party, and is never given to another. Give "
+              + entry.name()
+              + " a free one, such as "
+              + firstFree(store, federation));
+    }
   }
 
   /** The lowest number that is neither in use nor retired. */
   static long firstFree(Store store, Federation federation) {
-    Set<Long> used = numbers(federation);
+    Set<String> taken =
+        Stream.concat(
+                federation.parties().stream().map(party -> prefix(party.number())),
+                subjects(store, federation).map(it -> it.substring(0, it.indexOf(' ') + 1)))
+            .collect(Collectors.toSet());
     return LongStream.rangeClosed(1, Party.MAX_NUMBER)
-        .filter(number -> !used.contains(number) && store.get(key(number)) == null)
+        .filter(number -> !taken.contains(prefix(number)))
         .findFirst()
         .orElseThrow();
   }
 
-  private static Set<Long> numbers(Federation federation) {
-    return federation.parties().stream().map(Party::number).collect(Collectors.toSet());
+  private static Stream<String> subjects(Store store, Federation federation) {
+    return Stream.concat(federation.versions().keySet().stream(), rows(store).keySet().stream());
   }
 
-  private static byte[] key(long number) {
-    return Keyspace.DIRECTORY.key(17).u64(number).toBytes();
+  private static Map<String, Long> rows(Store store) {
+    Map<String, Long> marks = new TreeMap<>();
+    store.scanPrefix(
+        ROWS,
+        (key, _) -> {
+          long number = new ByteReader(Arrays.copyOfRange(key, ROWS.length, key.length)).u64();
+          marks.put(prefix(number) + UNNAMED, 0L);
+          return true;
+        });
+    return marks;
+  }
+
+  private static String prefix(long number) {
+    return "retired-" + number + " ";
   }
 }

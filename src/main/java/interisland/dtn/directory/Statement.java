@@ -11,6 +11,7 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.Keyring;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,8 +124,10 @@ record Statement(String issuer, long version, Body body) {
    * An authority's offer.
    *
    * @param from the suffix's own deed until now, or null if the deed above governs it
+   * @param holder the island that is to sign. All record it, even if they hear its deed too late
    */
-  record Offered(Name suffix, @Nullable Deed from, Title.Offer offer) implements Transfer {
+  record Offered(Name suffix, @Nullable Deed from, Title.Offer offer, @Nullable String holder)
+      implements Transfer {
     @Override
     public String subject() {
       return "offer of " + suffix + " to " + offer.taker();
@@ -137,13 +140,14 @@ record Statement(String issuer, long version, Body body) {
 
     @Override
     public Title title() {
-      return Title.of(suffix, from, List.of(offer));
+      Title asked = new Title(suffix, null, List.of(), Stream.ofNullable(holder).toList());
+      return Title.of(suffix, from, List.of(offer)).merge(asked);
     }
 
     @Override
     public boolean isKnownTo(Federation federation) {
       Title known = federation.title(suffix);
-      return known != null && known.has(offer) && known.islands().contains(offer.taker());
+      return known != null && known.has(offer) && known.islands().containsAll(title().islands());
     }
   }
 
@@ -173,6 +177,12 @@ record Statement(String issuer, long version, Body body) {
       Title known = federation.title(deed.suffix());
       return known != null && Objects.equals(known.merge(title()).deed(), known.deed());
     }
+  }
+
+  /** After its first word, the subject of a version names its parties. */
+  static List<String> partiesOf(String subject) {
+    List<String> words = List.of(subject.split(" ", -1));
+    return words.subList(1, words.size());
   }
 
   /** One statement for these, which have the same issuer and version. */

@@ -6,14 +6,18 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements that a party has taken, in the order in which it took them, and its {@linkplain
@@ -29,6 +33,7 @@ final class StatementLog {
   /** Where the log ended when a row was last dropped. No position is used twice. */
   private static final byte[] END = Keyspace.DIRECTORY.key(16).toBytes();
 
+  private static final List<Audience> UNSPARED = List.of(Audience.ALL, Audience.UNBRIEFED);
   private static final String ASIDE = "aside for ";
   private static final String DEPOSIT = "deposit of ";
 
@@ -81,6 +86,26 @@ final class StatementLog {
     return isPlan(subject) ? versions.ceilingKey(version) != null : versions.containsKey(version);
   }
 
+  /**
+   * Whether this takes the place of another statement of its subject and version. A party that has
+   * gone back in time may use a version twice, and all must then choose alike. Offers and deeds
+   * have an order of their own.
+   */
+  boolean isOutbidBy(Statement statement, Statement.Signed signed) {
+    Long position = rivalOf(statement);
+    return position != null
+        && Arrays.compare(signed.statement(), row(position).signed().statement()) > 0;
+  }
+
+  private @Nullable Long rivalOf(Statement statement) {
+    var last = positionsOf(statement.logSubject()).lastEntry();
+    return last == null
+            || last.getKey() != statement.version()
+            || statement.body() instanceof Statement.Transfer
+        ? null
+        : last.getValue();
+  }
+
   /** Whether the rows for these after a position come to more than so many bytes. */
   boolean exceeds(List<Audience> audiences, long position, int bytes) {
     long sum = 0;
@@ -100,6 +125,10 @@ final class StatementLog {
   }
 
   void append(Statement statement, Statement.Signed signed, Audience audience) {
+    Long rival = rivalOf(statement);
+    if (rival != null) {
+      drop(rival);
+    }
     append(statement.logSubject(), statement.version(), signed, audience);
   }
 
@@ -121,6 +150,35 @@ final class StatementLog {
     String subject = DEPOSIT + statement.logSubject();
     if (!covers(subject, statement.version())) {
       append(subject, statement.version(), signed, Audience.only(authority));
+    }
+  }
+
+  /** The statements that a neighbour with the whole directory is sent, in order. */
+  List<Statement.Signed> statements() {
+    return after(UNSPARED, 0).map(Row::signed).toList();
+  }
+
+  /**
+   * Begins the statements anew with an authority's, in its order. Those that it lacks follow. None
+   * is judged, since its key may be retired by now, and each neighbour judges it in its turn.
+   */
+  void rebase(List<Statement.Signed> theirs) {
+    List<Statement> read = theirs.stream().map(Statement.Signed::read).toList();
+    List<String> subjects = read.stream().map(Statement::logSubject).toList();
+    Map<ByteBuffer, Row> ours = new LinkedHashMap<>();
+    for (Row row : after(UNSPARED, 0).toList()) {
+      ours.put(ByteBuffer.wrap(row.signed().statement()), row);
+      drop(row.position());
+    }
+    for (int i = 0; i < theirs.size(); i++) {
+      Row had = ours.remove(ByteBuffer.wrap(theirs.get(i).statement()));
+      Audience audience = had == null ? Audience.ALL : had.audience();
+      append(subjects.get(i), read.get(i).version(), theirs.get(i), audience);
+    }
+    for (Row row : ours.values()) {
+      if (!isPlan(row.subject()) || !covers(row.subject(), row.version())) {
+        append(row.subject(), row.version(), row.signed(), row.audience());
+      }
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,9 @@ final class Wishes {
     NavigableSet<Name> answered = new TreeSet<>();
     List<ZonePattern> patterns = List.of();
     @Nullable Addressed last;
+
+    /** Whether the site has outgrown its excerpt, and been given the statements it was spared. */
+    boolean hasLog;
 
     /** The place of the last wish in the log. */
     long lastAt = GossipState.NOTHING;
@@ -100,25 +102,30 @@ final class Wishes {
   }
 
   /** Takes an authority's briefing, which may hold anything. */
-  void hear(Aside.Briefing briefing) {
+  void hear(String authority, Aside.Briefing briefing) {
     List<Name> answered = List.copyOf(briefing.answered());
     // A site that was rebuilt from a whole file is briefed all the same.
-    boolean outgrown = !hasExcerpt() && state.last != null;
+    boolean whole = briefing.complete() || hasOutgrown();
     directory.learn(
-        briefing.part(),
-        !outgrown && !briefing.complete()
-            ? new Excerpt(directory.self, areasAfter(briefing))
-            : null);
+        authority, briefing, merged -> whole ? null : excerptAfter(authority, briefing, merged));
+    List<Statement.Signed> log = briefing.log();
+    if (log != null) {
+      directory.log.rebase(log);
+      state.hasLog = true;
+    }
     answered.stream().filter(state.asked::contains).forEach(state.answered::add);
     save();
   }
 
-  private List<Name> areasAfter(Aside.Briefing briefing) {
-    Excerpt held = directory.federation().excerpt();
-    List<Name> told = List.copyOf(briefing.areas());
-    return briefing.unsure() && held != null
-        ? Stream.concat(held.areas().stream(), told.stream()).distinct().sorted().toList()
-        : told;
+  /** Only the site's present headquarters can end an area, and only if it is sure. */
+  private Excerpt excerptAfter(String authority, Aside.Briefing briefing, Federation merged) {
+    String hub = FleetIndex.hubOf(merged, directory.self);
+    NavigableSet<Name> areas = new TreeSet<>(briefing.areas());
+    Excerpt held = merged.excerpt();
+    if (held != null && (briefing.unsure() || !authority.equals(hub))) {
+      areas.addAll(held.areas());
+    }
+    return new Excerpt(directory.self, List.copyOf(areas));
   }
 
   @SuppressWarnings("ReferenceEquality") // the leader asks ten times a second
@@ -126,35 +133,41 @@ final class Wishes {
     Federation known = directory.federation();
     if (wantedOf != known) {
       wantedOf = known;
-      wanted = hasExcerpt() ? wishOf(known) : lastWidened();
+      wanted = hasExcerpt() || hasOutgrown() ? wishOf(known) : null;
     }
     return wanted;
   }
 
-  /** An authority that is restored must learn again that this site has outgrown its excerpt. */
-  private @Nullable Addressed lastWidened() {
-    return state.last == null ? null : new Addressed(state.last.authority, Aside.Wish.EVERYTHING);
-  }
-
-  /** An island that is no longer a site may pass on anything, so it needs everything. */
+  /**
+   * An island that is no longer a site may pass on anything, so it needs everything. One that has
+   * it goes on saying so, for a headquarters that is restored or new.
+   */
   private @Nullable Addressed wishOf(Federation known) {
     String self = directory.self;
     String hub = FleetIndex.hubOf(known, self);
+    Aside.Wish everything = Aside.Wish.forEverything(!state.hasLog);
     if (hub == null) {
       return known.parties().stream()
           .filter(party -> party.authority() && !party.name().equals(self))
           .map(Party::name)
           .max(Comparator.comparing(name -> name.equals(authority())))
-          .map(name -> new Addressed(name, Aside.Wish.EVERYTHING))
+          .map(name -> new Addressed(name, everything))
           .orElse(null);
+    }
+    if (!hasExcerpt()) {
+      return new Addressed(hub, everything);
     }
     List<String> sites =
         new FleetIndex(known, hub).topicSites().stream().filter(it -> !it.equals(self)).toList();
     return new Addressed(
         hub,
         Math.max(sites.size(), state.asked.size()) > FleetIndex.MAX_TOPICS
-            ? Aside.Wish.EVERYTHING
-            : new Aside.Wish(false, sites, List.copyOf(state.asked), state.patterns));
+            ? everything
+            : new Aside.Wish(sites, List.copyOf(state.asked), state.patterns));
+  }
+
+  private boolean hasOutgrown() {
+    return !hasExcerpt() && (state.last != null || state.hasLog);
   }
 
   private boolean hasExcerpt() {

@@ -110,6 +110,7 @@ public final class DirectoryRoutes implements RouteGroup {
     if (entry.parties().size() != 1) {
       throw Refusal.invalid("the body must have one party");
     }
+    directory.requireFormable(entry.parties().getFirst());
     var _ =
         orders.give(
             new DirectoryCommand.AddSite(entry.parties().getFirst(), entry.contacts(), address));

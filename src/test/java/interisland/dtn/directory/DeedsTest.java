@@ -113,6 +113,58 @@ class DeedsTest {
   }
 
   @Test
+  void allAgreeOnWhoHasHeldASuffixThoughSomeHearItsFirstDeedLast() {
+    offer(2);
+    long first = offered().generation();
+    offer(3);
+    long second = offered().generation();
+    parties.book(1).convey(new Deed(FARM, first, first, "p2", "p1"), PAPERS);
+    parties
+        .book(4)
+        .accept("p3", List.of(signed(new Deed(FARM, second, second, "p3", "p2"), new byte[0])));
+    parties.settle();
+
+    parties.assertAgreed();
+  }
+
+  @Test
+  void allAgreeOnTwoDeedsThatOneGiverSignedUnderOneGeneration() {
+    offer(2);
+    long generation = offered().generation();
+    var again = new Statement.Offered(FARM, null, new Title.Offer(generation, "p3"), "p1");
+    parties
+        .book(1)
+        .accept(
+            "p0",
+            List.of(
+                new Statement("p0", generation, again).sign(parties.book(0).topology().keyring())));
+    parties.settle();
+
+    hearAtBothEnds(
+        new Deed(FARM, generation, generation, "p2", "p1"),
+        new Deed(FARM, generation, generation, "p3", "p1"));
+  }
+
+  @Test
+  void allAgreeOnOneOfferThatTwoGiversSigned() {
+    offer(2);
+    sign(1, 2);
+    offer(3);
+    long generation = offered().generation();
+
+    hearAtBothEnds(
+        new Deed(FARM, generation, generation, "p3", "p1"),
+        new Deed(FARM, generation, generation, "p3", "p2"));
+  }
+
+  private void hearAtBothEnds(Deed one, Deed other) {
+    parties.book(0).accept("p1", List.of(signed(one, new byte[0])));
+    parties.book(4).accept("p3", List.of(signed(other, new byte[0])));
+    parties.settle();
+    parties.assertAgreed();
+  }
+
+  @Test
   void anAuthorityTakesASuffixOnlyFromAnIslandThatItRemoves() {
     offer(4);
     sign(1, 4);
