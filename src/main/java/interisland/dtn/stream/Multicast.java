@@ -80,6 +80,7 @@ final class Multicast {
     heads.forEach(
         (to, head) -> {
           PeerStreams them = correspondents.change(to);
+          them.on(channel).beginMessage(head, body);
           StreamFrame.Body streamFrame;
           if (text == null) {
             streamFrame = mail.append(them, channel, join(head, body), true);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dtn.link.Ranges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The state of the messages between this island and one other. It is stored as Cbor. */
 final class PeerStreams {
@@ -29,6 +31,14 @@ final class PeerStreams {
 
     public long delivered;
 
+    /** Of the messages up to {@link #next}, and of those up to {@link #delivered}. */
+    public @Nullable Tally written;
+
+    public @Nullable Tally taken;
+
+    /** The sender's tally at a place that has yet to be delivered. */
+    public Tally.@Nullable Reading expected;
+
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges received = new Ranges();
 
@@ -43,6 +53,11 @@ final class PeerStreams {
      * The mean size of the unacknowledged fragments. It is not stored, and only paces the leader.
      */
     private double fragmentBytes;
+
+    /** Call it before the message's fragments are added. */
+    void beginMessage(byte[]... parts) {
+      written = Tally.add(written, next, parts);
+    }
 
     void addFragment(int bytes) {
       unacknowledged.add(next);
@@ -69,7 +84,32 @@ final class PeerStreams {
       return Math.min(next, unacknowledged.first());
     }
 
+    /** Compares the receiver's tally with ours, if it has read all that we have written. */
+    boolean wasReadAs(Tally.Reading theirs) {
+      if (written == null || theirs.fragments() != next) {
+        return true;
+      }
+      written = written.meet(theirs);
+      return written != null;
+    }
+
+    /** Compares the sender's tally with ours, once delivery has reached it. */
+    boolean isAsExpected() {
+      Tally.Reading theirs = expected;
+      if (theirs == null || theirs.fragments() > delivered) {
+        return true;
+      }
+      expected = null;
+      if (taken == null || theirs.fragments() < delivered) {
+        return true;
+      }
+      taken = taken.meet(theirs);
+      return taken != null;
+    }
+
     void forgetIncoming() {
+      taken = null;
+      expected = null;
       delivered = 0;
       received = new Ranges();
       ends = new Ranges();
@@ -87,19 +127,20 @@ final class PeerStreams {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
 
-  /**
-   * Whether it has sent what may be meant for an earlier life of ours. All of its fragments that
-   * name no epoch are then refused, since only that makes it send them again at once.
-   */
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  public boolean wroteBeforeOurEpoch;
-
   /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 
   public boolean outgoingRenewed;
   public boolean incomingRenewed;
   public boolean owesAck;
+
+  /** Whether its acknowledgements have {@link Tallies}, so that it reads ours too. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean tallies;
+
+  /** Whether it has sent two versions of a stream. Nothing more is read until it starts over. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean differs;
 
   /** Set when we were restored, until the readers have been told. */
   public boolean owesRestart;
@@ -132,13 +173,46 @@ final class PeerStreams {
   }
 
   /**
-   * Whether the other island has answered, but kept none of the fragments that named no epoch. An
-   * island that may have had an earlier life does that.
+   * Whether the other island has answered, but refused a channel's fragments that named no epoch.
+   * One that has had an earlier life refuses all, and any refuses those that are older than itself.
    */
-  boolean refusedUnnamed() {
+  boolean refusedUnnamed(Transport.Channel channel) {
+    Streams streams = on(channel);
+    long dated = StreamState.isTimed(channel) ? streams.unacknowledgedSince : ourEpoch;
     return acks > 0
-        && channels.stream()
-            .allMatch(each -> each.unacknowledged.count(0, each.unnamedBelow) == each.unnamedBelow);
+        && ((streams.settled() == 0 && dated < theirEpoch)
+            || channels.stream()
+                .allMatch(
+                    each -> each.unacknowledged.count(0, each.unnamedBelow) == each.unnamedBelow));
+  }
+
+  /** Notes that it has gone back in time, unless it could not be told so. */
+  void foundToDiffer() {
+    if (tallies) {
+      differs = true;
+      owesAck = true;
+      channels.forEach(streams -> streams.ends = new Ranges());
+    }
+  }
+
+  /** Takes what it says that it has written. */
+  void expect(Tallies theirs) {
+    tallies = true;
+    if (theirs.renewed() == incomingRenewed) {
+      theirs
+          .written()
+          .forEach(
+              (channel, reading) -> {
+                on(channel).expected = Objects.requireNonNullElse(on(channel).expected, reading);
+                check(channel);
+              });
+    }
+  }
+
+  void check(Transport.Channel channel) {
+    if (!on(channel).isAsExpected()) {
+      foundToDiffer();
+    }
   }
 
   Streams on(Transport.Channel channel) {

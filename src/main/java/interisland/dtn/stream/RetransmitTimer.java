@@ -128,7 +128,7 @@ final class RetransmitTimer {
     PeerStreams.Streams streams = them.on(channel);
     if (!answered && them.acks > 0) {
       answered = true;
-      if (streams.unnamedBelow > 0 && them.refusedUnnamed()) {
+      if (streams.unnamedBelow > 0 && them.refusedUnnamed(channel)) {
         startAgain(streams.unnamedBelow);
       }
     }

@@ -7,6 +7,7 @@ import interisland.dtn.link.LinkVersion;
 import interisland.dtn.link.Ranges;
 import interisland.federation.trust.Chain;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a packet holds under its seal.
@@ -61,8 +62,14 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
    * many of its own fragments, from the first, it has had acknowledged.
    *
    * @param pulse the highest number of a pulse that has come
+   * @param tallies null from an island at 0.5
    */
-  record Ack(boolean renewed, List<byte[]> channels, List<Long> settled, long pulse)
+  record Ack(
+      boolean renewed,
+      List<byte[]> channels,
+      List<Long> settled,
+      long pulse,
+      @Nullable Tallies tallies)
       implements Body {}
 
   /**
@@ -94,6 +101,9 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
         ack.channels().forEach(out::sized);
         ack.settled().forEach(out::varint);
         out.varint(ack.pulse());
+        if (ack.tallies() instanceof Tallies tallies) {
+          tallies.write(out);
+        }
       }
     }
     return out.toBytes();
@@ -125,7 +135,10 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
       List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> in.sized()).toList();
       List<Long> settled = StreamState.CHANNELS.stream().map(_ -> Ranges.number(in)).toList();
       return new StreamFrame(
-          epoch, theirEpoch, time, new Ack(renewed, channels, settled, Ranges.number(in)));
+          epoch,
+          theirEpoch,
+          time,
+          new Ack(renewed, channels, settled, Ranges.number(in), Tallies.read(in)));
     }
     if (kind == KEY_FRAME) {
       Chain chain = Chain.read(in, StreamState.MAX_MESSAGE_FRAGMENTS);

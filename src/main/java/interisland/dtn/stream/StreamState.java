@@ -109,6 +109,10 @@ final class StreamState {
     return 1 + (channel == Transport.Channel.BULK ? Transport.Channel.DELTA : channel).code();
   }
 
+  static boolean isTimed(Transport.Channel channel) {
+    return ASKING.contains(channel);
+  }
+
   static boolean isAwaited(Transport.Channel channel) {
     return channel == Transport.Channel.REQUEST || channel == Transport.Channel.REPLY;
   }
@@ -119,6 +123,7 @@ final class StreamState {
 
   void send(String to, Transport.Channel channel, byte[] message) {
     PeerStreams them = correspondents.change(to);
+    them.on(channel).beginMessage(message);
     List<byte[]> fragments = cut(message, PIECE_BYTES);
     for (int i = 0; i < fragments.size(); i++) {
       post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1));
@@ -131,6 +136,7 @@ final class StreamState {
     PeerStreams.Streams streams = them.on(channel);
     long first = streams.next;
     boolean wasSettled = streams.unacknowledged.isEmpty();
+    streams.beginMessage(head, body);
     correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
     beginWait(them, streams, wasSettled);
     if (hasKey(them)) {
@@ -224,7 +230,8 @@ final class StreamState {
         ACK_PRIORITY,
         false,
         0,
-        new StreamFrame.Ack(them.incomingRenewed, channels, settled, them.pulses.heard));
+        new StreamFrame.Ack(
+            them.incomingRenewed, channels, settled, them.pulses.heard, Tallies.of(them)));
   }
 
   /** Takes a packet for this island, which may hold anything. */
@@ -307,6 +314,7 @@ final class StreamState {
     PeerStreams.Streams streams = them.on(joined.channel());
     long end = joined.number() + run.fragments();
     if (budget > 0
+        && !them.differs
         && joined.last()
         && joined.renewed() == them.incomingRenewed
         && joined.number() == streams.delivered
@@ -328,6 +336,7 @@ final class StreamState {
     }
     if (streamFrame.epoch() > them.theirEpoch && them.theirEpoch != 0) {
       correspondents.restart(them, true);
+      replica.alarms().clear(AlarmKind.BAD_LETTER, them.island);
     }
     them.heardEpoch(streamFrame.epoch());
 
@@ -336,9 +345,9 @@ final class StreamState {
     if (them.owesRestart) {
       announceRestart(them);
     }
-    them.wroteBeforeOurEpoch |=
-        streamFrame.theirEpoch() == 0 && streamFrame.earliestTime() < replica.epoch();
-    if (streamFrame.theirEpoch() == 0 && correspondents.mayHaveForgotten(them)) {
+    if (streamFrame.theirEpoch() == 0
+        && (streamFrame.earliestTime() < replica.epoch()
+            || correspondents.mayHaveForgotten(them))) {
       // The frame may be a replay. If not, it comes again once an acknowledgement has named our
       // epoch.
       them.owesAck = true;
@@ -383,7 +392,10 @@ final class StreamState {
    */
   private void keep(PeerStreams them, StreamFrame.Pulse pulse) {
     long delivered = them.on(pulse.channel()).delivered;
-    boolean kept = pulse.renewed() == them.incomingRenewed && them.pulses.add(pulse, delivered);
+    boolean kept =
+        !them.differs
+            && pulse.renewed() == them.incomingRenewed
+            && them.pulses.add(pulse, delivered);
     them.owesAck |= !kept;
     handPulses(them, pulse.channel());
   }
@@ -402,9 +414,18 @@ final class StreamState {
       announceEarlierEpoch(them);
     }
     PeerStreams.Streams streams = them.on(fragment.channel());
-    if (fragment.renewed() == them.incomingRenewed
-        && !streams.received.contains(fragment.number())
-        && fragment.number() < streams.delivered + MAX_AHEAD) {
+    if (fragment.renewed() != them.incomingRenewed || them.differs) {
+      return false;
+    }
+    if (streams.received.contains(fragment.number())) {
+      byte[] kept =
+          fragment.number() < streams.delivered
+              ? null
+              : replica.store().get(inboxKey(them, fragment.channel(), fragment.number()));
+      if (kept != null && !Arrays.equals(kept, fragment.bytes())) {
+        them.foundToDiffer();
+      }
+    } else if (fragment.number() < streams.delivered + MAX_AHEAD) {
       replica.store().put(inboxKey(them, fragment.channel(), fragment.number()), fragment.bytes());
       streams.received.add(fragment.number());
       if (fragment.last()) {
@@ -420,6 +441,9 @@ final class StreamState {
     if (showsRollback(them, ack)) {
       startOver(them);
       return;
+    }
+    if (ack.tallies() instanceof Tallies theirs) {
+      them.expect(theirs);
     }
     if (ack.renewed() != them.outgoingRenewed) {
       return;
@@ -443,7 +467,9 @@ final class StreamState {
    * acknowledged.
    */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
-    if (ack.renewed() == them.outgoingRenewed && ack.pulse() > them.pulses.sent) {
+    if (ack.renewed() == them.outgoingRenewed
+        && (ack.pulse() > them.pulses.sent
+            || (ack.tallies() instanceof Tallies theirs && theirs.contradictOurs(them)))) {
       return true;
     }
     for (Transport.Channel channel : CHANNELS) {
@@ -489,10 +515,15 @@ final class StreamState {
       PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] message) {
     PeerStreams.Streams streams = them.on(channel);
     streams.ends.remove(0, end);
+    streams.taken =
+        Tally.add(streams.taken, streams.delivered, message == null ? new byte[0] : message);
     streams.delivered = end;
     streams.awaited.removeIf(rest -> rest.number() < end);
-    read(them, channel, message);
-    handPulses(them, channel);
+    them.check(channel);
+    if (!them.differs) {
+      read(them, channel, message);
+      handPulses(them, channel);
+    }
   }
 
   private void read(PeerStreams them, Transport.Channel channel, byte @Nullable [] message) {
@@ -530,7 +561,7 @@ final class StreamState {
   private StreamFrame streamFrame(PeerStreams them, StreamFrame.Body body) {
     boolean timed =
         body instanceof StreamFrame.Ack
-            || (body instanceof StreamFrame.Piece fragment && ASKING.contains(fragment.channel()));
+            || (body instanceof StreamFrame.Piece fragment && isTimed(fragment.channel()));
     return new StreamFrame(
         them.announcedEpoch(),
         them.theirEpoch,

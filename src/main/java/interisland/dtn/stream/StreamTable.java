@@ -98,9 +98,7 @@ final class StreamTable {
 
   /** Whether we may have read messages of theirs, and have forgotten which. */
   boolean mayHaveForgotten(PeerStreams them) {
-    return them.startedOverAt != 0
-        || them.wroteBeforeOurEpoch
-        || replica.store().get(RAN_BEFORE) != null;
+    return them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null;
   }
 
   boolean needsAck(PeerStreams them) {
@@ -160,6 +158,7 @@ final class StreamTable {
     them.channels.forEach(PeerStreams.Streams::forgetIncoming);
     them.pulses.forgetIncoming();
     them.incomingRenewed = renewed;
+    them.differs = false;
   }
 
   static byte[] outboxKey(PeerStreams them, Transport.Channel channel, long number) {

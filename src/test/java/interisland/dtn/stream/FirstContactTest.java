@@ -99,4 +99,26 @@ class FirstContactTest {
       assertThat(reads(read + more, 2 * DIRECT_MS)).isTrue();
     }
   }
+
+  @Test
+  void aRequestIsReadAtOnceThoughAnEarlierMessageIsOlderThanItsReader() {
+    var hours = new Space.Hours(Space.MINUTE, Space.DAY, 0);
+    Space far =
+        new Space(1, 1)
+            .islands("a", "b")
+            .link("a", "b", hours, 64_000, Space.MINUTE, Noise.NONE)
+            .publish();
+    Island older = new Island(far, "a", 1, Space.START);
+    older.transport().send("b", Channel.CONTROL, Island.message(Channel.CONTROL, 0, 20));
+    far.run(20 * Space.SECOND);
+    Island younger = new Island(far, "b", 1, far.clock.now());
+    far.run(20 * Space.SECOND);
+    older.write("b", Channel.REQUEST, 1, 20);
+
+    far.run(90 * Space.SECOND);
+    assertThat(younger.read("a", Channel.REQUEST)).isOne();
+    assertThat(younger.read("a", Channel.CONTROL)).isZero();
+    far.run(2 * Space.MINUTE);
+    assertThat(younger.read("a", Channel.CONTROL)).isOne();
+  }
 }

@@ -99,7 +99,7 @@ class LinkVersionTest {
     List<byte[]> channels = StreamState.CHANNELS.stream().map(_ -> new byte[0]).toList();
     List<Long> settled = StreamState.CHANNELS.stream().map(_ -> 7L).toList();
     byte[] known =
-        new StreamFrame(1, 2, 3, new StreamFrame.Ack(false, channels, settled, 9)).toBytes();
+        new StreamFrame(1, 2, 3, new StreamFrame.Ack(false, channels, settled, 9, null)).toBytes();
     assertThat(StreamFrame.read(Arrays.copyOf(known, known.length + 5)).toBytes()).isEqualTo(known);
   }
 }
