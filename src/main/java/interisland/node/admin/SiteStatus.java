@@ -1,6 +1,7 @@
 package interisland.node.admin;
 
 import interisland.dtn.stream.StreamTransport;
+import interisland.dtn.stream.Transport;
 import interisland.federation.Party;
 import interisland.federation.plan.Plan;
 import interisland.node.gateway.Island;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +56,9 @@ public record SiteStatus(
                 name,
                 transport.silent().contains(name),
                 transport.heardAt(name),
-                its.stream()
-                    .map(FeedStatus.Downstream::behindSince)
-                    .filter(Objects::nonNull)
+                Stream.concat(
+                        its.stream().flatMap(each -> Stream.ofNullable(each.behindSince())),
+                        otherLags(island, name).boxed())
                     .min(Long::compare)
                     .orElse(null),
                 its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
@@ -64,5 +67,19 @@ public record SiteStatus(
     }
     sites.sort(WORST_FIRST);
     return sites;
+  }
+
+  /**
+   * Since when a site has lacked what no feed shows: news of a restore, which forgets the feeds'
+   * subscribers, or changes to its fetched names while it is silent.
+   */
+  private static LongStream otherLags(Island island, String site) {
+    StreamTransport transport = island.transport();
+    long heardAt = transport.heardAt(site);
+    return LongStream.concat(
+        LongStream.of(island.state().epoch()).filter(epoch -> heardAt != 0 && heardAt < epoch),
+        Stream.of(Transport.Channel.REPLY, Transport.Channel.BULK)
+            .flatMapToLong(channel -> transport.unacknowledgedSince(site, channel).stream())
+            .filter(_ -> transport.silent().contains(site)));
   }
 }

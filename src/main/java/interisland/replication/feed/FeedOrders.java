@@ -3,7 +3,9 @@ package interisland.replication.feed;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
@@ -12,6 +14,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,10 +38,17 @@ final class FeedOrders {
   boolean subscribe(List<ZonePattern> patterns) {
     for (ZonePattern pattern : patterns) {
       Set<String> origins = registry.get().topology().byOrigin(List.of(pattern)).keySet();
+      // A headquarters may give the names below its own to sites.
+      Party self = context.directory().federation().party(context.island());
+      boolean forSites = pattern.name().isWildcard() && self != null && self.authority();
       if (origins.stream().allMatch(context.island()::equals)
+          && (origins.isEmpty() || !forSites)
           && !registry.get().topology().reachesArea(pattern)) {
         throw new Refusal(
-            Refusal.Reason.NOT_FOUND, pattern + " lies under no other island's suffix");
+            Refusal.Reason.NOT_FOUND,
+            pattern
+                + " lies under no other island's suffix"
+                + (forSites ? ". If it is for sites, give it after the first `site add`" : ""));
       }
     }
     List<ZonePattern> before = registry.get().settings.patterns;
@@ -113,6 +123,14 @@ final class FeedOrders {
           island + " takes no feed from this island: dismiss it at its upstream");
     }
     for (Feed feed : feeds) {
+      FeedSubscriber.State state = Objects.requireNonNull(feed.subscribers.get(island)).state;
+      if (!state.suspended) {
+        registry
+            .get()
+            .settings
+            .orphans
+            .add(new Registry.Orphan(island, feed.origin, state.session));
+      }
       feed.dropSubscriber(island);
       registry.get().changed(feed.origin);
     }

@@ -133,11 +133,13 @@ final class Inspector {
     current.stream()
         .limit(FeedStatus.MAX_ZONES_SHOWN)
         .forEach(id -> zones.add(delivery(feed, subscriber, id)));
+    // One that has yet to adopt a new epoch is sent nothing.
+    boolean behind = !lagging.isEmpty() || subscriber.state.epoch < feed.epoch();
     return new FeedStatus.Downstream(
         subscriber.island,
         feed.origin,
         subscriber.state.heardAt,
-        lagging.isEmpty() ? null : Long.valueOf(subscriber.behindSince()),
+        behind ? Long.valueOf(subscriber.behindSince()) : null,
         lagging.size() + current.size(),
         backlog,
         zones.stream().limit(FeedStatus.MAX_ZONES_SHOWN).toList());

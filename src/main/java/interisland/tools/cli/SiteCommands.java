@@ -231,18 +231,19 @@ final class SiteCommands {
     @Option(names = "--behind", description = "Only those that lack changes.")
     private boolean behind;
 
+    private String summary = "";
+
     @Override
     JsonNode send() throws IOException {
+      JsonNode all = get("sites");
+      summary = summary(all);
       return Json.MAPPER.valueToTree(
-          get("sites")
-              .valueStream()
-              .filter(site -> !behind || site.hasNonNull("behind_since"))
-              .toList());
+          all.valueStream().filter(site -> !behind || site.hasNonNull("behind_since")).toList());
     }
 
     @Override
     String describe(JsonNode sites) {
-      return summary(sites)
+      return summary
           + "\n"
           + Output.table(
               sites,

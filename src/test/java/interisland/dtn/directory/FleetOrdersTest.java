@@ -4,6 +4,7 @@ import static interisland.dtn.directory.Directories.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.federation.Federation;
@@ -167,6 +168,24 @@ class FleetOrdersTest {
     all.passDays(1);
 
     assertThat(all.known("hq2").contacts()).hasSameElementsAs(all.known("hq").contacts());
+  }
+
+  @Test
+  @KnownBug("overtaken-offer-waits")
+  void theOfferThatStandsIsToTheIslandThatTheEntriesChoose() {
+    Name depot = Name.of("depot.hq.");
+    addSite("hq", "ship");
+    all.cutOff.add("hq2");
+    all.addParty("hq", entry("ship", 3, "ship.fleet.", "depot.hq."));
+    all.addParty("hq2", entry("hq2", 2, "hq2.", "depot.hq."));
+    all.addParty("hq2", entry("hq2", 2, "hq2."));
+    all.cutOff.clear();
+    all.passDays(1);
+
+    assertThat(all.known("hq").wishes().holder(depot)).isEqualTo("ship");
+    assertThat(all.known("hq").title(depot).newestOffer().taker())
+        .as("overtaken-offer-waits")
+        .isEqualTo("ship");
   }
 
   private static Federation fileOf(Party party) {

@@ -158,7 +158,11 @@ class DirectoryIT {
       Path folder = lab.lab().folder();
       Object[] shop = add.formatted(folder, "shop", FreePorts.next()).split(" ");
       Object[] ship = add.formatted(folder, "ship", FreePorts.next()).split(" ");
+      Object[] far =
+          add.replace(".earth.", ".tharsis.").formatted(folder, "far", FreePorts.next()).split(" ");
+      assertThat(at(lab, "earth", far).err()).contains("held by tharsis");
       assertThat(at(lab, "earth", shop).ok()).contains("number 4");
+      assertThat(at(lab, "earth", "site", "list", "--behind").ok()).contains("1 site: 0 behind");
 
       at(lab, "earth", "site", "remove", "shop").ok();
 
