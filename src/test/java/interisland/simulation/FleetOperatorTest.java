@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import interisland.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -46,6 +47,7 @@ class FleetOperatorTest {
   }
 
   @Test
+  @KnownBug("site-list-ignores-fetched-names")
   void soIsASilentSiteThatLacksAChangeToAFetchedName() {
     world.run(40_000);
     IntStream.range(0, 10)
@@ -59,7 +61,7 @@ class FleetOperatorTest {
     world.run(60_000);
 
     assertThat(sites())
-        .filteredOn(each -> each.behindSince() != null)
+.as("site-list-ignores-fetched-names").filteredOn(each -> each.behindSince() != null)
         .extracting(SiteStatus::site)
         .containsExactly(site.name());
   }

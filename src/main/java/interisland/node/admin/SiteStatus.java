@@ -58,7 +58,7 @@ public record SiteStatus(
                 transport.heardAt(name),
                 Stream.concat(
                         its.stream().flatMap(each -> Stream.ofNullable(each.behindSince())),
-                        otherLags(island, name).boxed())
+                        unheardRestore(island, name))
                     .min(Long::compare)
                     .orElse(null),
                 its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
@@ -69,17 +69,9 @@ public record SiteStatus(
     return sites;
   }
 
-  /**
-   * Since when a site has lacked what no feed shows: news of a restore, which forgets the feeds'
-   * subscribers, or changes to its fetched names while it is silent.
-   */
-  private static LongStream otherLags(Island island, String site) {
-    StreamTransport transport = island.transport();
-    long heardAt = transport.heardAt(site);
-    return LongStream.concat(
-        LongStream.of(island.state().epoch()).filter(epoch -> heardAt != 0 && heardAt < epoch),
-        Stream.of(Transport.Channel.REPLY, Transport.Channel.BULK)
-            .flatMapToLong(channel -> transport.unacknowledgedSince(site, channel).stream())
-            .filter(_ -> transport.silent().contains(site)));
+  /** The time of a restore since which the site has not been heard. That forgets its feeds. */
+  private static Stream<Long> unheardRestore(Island island, String site) {
+    long heardAt = island.transport().heardAt(site);
+    return Stream.of(island.state().epoch()).filter(epoch -> heardAt != 0 && heardAt < epoch);
   }
 }
