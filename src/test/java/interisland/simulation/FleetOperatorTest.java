@@ -1,8 +1,8 @@
 package interisland.simulation;
 
-import interisland.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.node.admin.SiteStatus;
@@ -61,7 +61,8 @@ class FleetOperatorTest {
     world.run(60_000);
 
     assertThat(sites())
-.as("site-list-ignores-fetched-names").filteredOn(each -> each.behindSince() != null)
+        .as("site-list-ignores-fetched-names")
+        .filteredOn(each -> each.behindSince() != null)
         .extracting(SiteStatus::site)
         .containsExactly(site.name());
   }

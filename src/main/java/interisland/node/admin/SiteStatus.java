@@ -1,7 +1,6 @@
 package interisland.node.admin;
 
 import interisland.dtn.stream.StreamTransport;
-import interisland.dtn.stream.Transport;
 import interisland.federation.Party;
 import interisland.federation.plan.Plan;
 import interisland.node.gateway.Island;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
