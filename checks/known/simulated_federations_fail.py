@@ -12,8 +12,6 @@ SOUND_SEED = 1
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
     "streams-stall-after-an-exile": (5119700, "was 0% full"),
-    "directories-differ-after-a-rollback": (5104074, "never agrees on keys"),
-    "bad-letter-outlasts-a-rollback": (5119747, "bad-letter"),
     "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
     "exile-outlasts-the-limit": (5105700, "never reaches"),

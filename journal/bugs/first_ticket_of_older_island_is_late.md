@@ -6,5 +6,9 @@ Script: `first_ticket_of_older_island_is_late`. Found by the independent check o
 
 **Cause.** Earth takes the subscription for a possible replay, and reads nothing from Mars until Mars names its epoch. The ticket's estimate does not know that.
 
-**Still open.** It is the cost of that fix, and its script is in `checks/known`. Until it hears from Earth, Mars cannot tell when Earth was formed.
-Adding a round trip to every ticket before a first contact would make the usual estimate wrong. Reading the newer frames would keep Mars from repeating the older at once. Neither was tried.
+**Fix.** Each frame is judged by its own time, so the request is read. The sender repeats at once each channel whose first fragment is older than the reader.
+Adding a round trip to every ticket before a first contact would have made the usual estimate wrong.
+
+**Test.** `FirstContactTest.aRequestIsReadAtOnceThoughAnEarlierMessageIsOlderThanItsReader`, which fails without the fix.
+
+**What remains.** A request that was itself written before its reader was formed still takes a round trip more, and so do those behind it.

@@ -8,7 +8,7 @@ Known bug KS3, with no script. It was left over from [the same fault after a res
 
 **Fix.** A stream frame has its sender's epoch, and for subscriptions and requests the time of writing. If the later of those is before the receiver's own epoch, the frame is older than the island.
 The island then treats that sender as a restored one would: it reads only what names its epoch. No message changes.
-All of that sender's unnamed frames are refused, the newer too, because a sender repeats them at once only if none was kept.
+At first all of that sender's unnamed frames were refused, the newer too.
 
 | other options | |
 |---|---|
@@ -17,7 +17,7 @@ All of that sender's unnamed frames are refused, the newer too, because a sender
 
 **Test.** `ReplayTest.norDoesOneThatIsFormedAgainAsIfItWereNew`, which was expected to fail. It now also checks that the real neighbour is read afterwards.
 
-**Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact. [Its tickets do not allow for that](first_ticket_of_older_island_is_late.md).
+**Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact. [Its later tickets do not](first_ticket_of_older_island_is_late.md).
 
 **What remains.** If the island is also formed under a clock that is set back to before the messages were written, it still reads them (`replay-at-an-island-formed-in-the-past`, in `ReplayTest`).
 Nothing on its disk or in the frames then differs from its first life.
