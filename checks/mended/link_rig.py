@@ -1,0 +1,1 @@
+../known/link_rig.py
