@@ -140,7 +140,7 @@ public final class Gateway {
             island.upstream()::admitsWithoutKey,
             updater::update,
             transfers,
-            refresher,
+            refresher.notifications(),
             ports.exchangeLoop(),
             ports.wallClock(),
             () -> pauses.anySince(pauses.beforeArrival()),
