@@ -11,7 +11,6 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.Keyring;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +139,8 @@ record Statement(String issuer, long version, Body body) {
 
     @Override
     public Title title() {
-      Title asked = new Title(suffix, null, List.of(), Stream.ofNullable(holder).toList());
+      Title asked =
+          new Title(suffix, null, List.of(), holder == null ? List.of() : List.of(holder));
       return Title.of(suffix, from, List.of(offer)).merge(asked);
     }
 
