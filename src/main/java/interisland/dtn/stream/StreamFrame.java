@@ -101,7 +101,8 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
         ack.channels().forEach(out::sized);
         ack.settled().forEach(out::varint);
         out.varint(ack.pulse());
-        if (ack.tallies() instanceof Tallies tallies) {
+        Tallies tallies = ack.tallies();
+        if (tallies != null) {
           tallies.write(out);
         }
       }

@@ -442,7 +442,8 @@ final class StreamState {
       startOver(them);
       return;
     }
-    if (ack.tallies() instanceof Tallies theirs) {
+    Tallies theirs = ack.tallies();
+    if (theirs != null) {
       them.expect(theirs);
     }
     if (ack.renewed() != them.outgoingRenewed) {
@@ -467,9 +468,9 @@ final class StreamState {
    * acknowledged.
    */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
+    Tallies theirs = ack.tallies();
     if (ack.renewed() == them.outgoingRenewed
-        && (ack.pulse() > them.pulses.sent
-            || (ack.tallies() instanceof Tallies theirs && theirs.contradictOurs(them)))) {
+        && (ack.pulse() > them.pulses.sent || (theirs != null && theirs.contradictOurs(them)))) {
       return true;
     }
     for (Transport.Channel channel : CHANNELS) {
