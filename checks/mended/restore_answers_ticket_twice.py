@@ -38,6 +38,7 @@ with scratch() as f:
         lab.run("kill", "tharsis-1")
         run("restore", f / "backup", lab.folder / "tharsis-1/node.toml", "--replace")
         lab.run("start", "tharsis-1")
+        lab.resume("tharsis")
         wait_for(answered, 60, "the answers after the restore")
         code, reply = call(f"/v1/inbox?after={got[-1]['seq']}&wait_s=5")
         if code == 409:

@@ -72,6 +72,7 @@ with scratch() as f:
         lab.kill(tharsis)
         step(run("restore", f / "backup", lab.folder / "tharsis-1/node.toml", "--replace"))
         lab.run("start", "tharsis-1")
+        lab.resume("tharsis")
         wait_for(lambda: call("/v1/status")[1]["answering"], 30, "no verdict: the restored island")
         tickets, places, skipped = miss("new", 30), [quick if control else slow, quick], []
         for place in places:

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
@@ -413,6 +414,32 @@ class CeilingsTest {
     world.run(100);
     return Lookup.answer(gateway().fence().latest().zones(), Name.of(name), Type.SOA, world.now())
         .status();
+  }
+
+  @Test
+  @KnownBug("void-backup-with-no-folder")
+  void aVoidBackupShowsNoOlderSerialThoughTheFoldersAreLost() {
+    Path backup = backUp();
+    var _ = supersede(new Jump(EARTH, 2_027_010_500));
+    assertThat(jump(EARTH, 2_027_010_500)).isNull();
+
+    restore(backup);
+
+    assertThat(serial(EARTH)).as("void-backup-with-no-folder").isGreaterThan(2_027_010_500);
+  }
+
+  @Test
+  @KnownBug("forgotten-primary-that-jumped")
+  void aForgottenPrimaryThatLaterJumpedLeavesNoOlderSerial() {
+    add(SHOP, 5);
+    Path backup = backUp();
+    order(new UpstreamCommand.Follow(PRIMARY));
+    advance(5, 6);
+    advance(6, 2_027_010_500);
+
+    restore(backup);
+
+    assertThat(serial(SHOP)).as("forgotten-primary-that-jumped").isGreaterThan(2_027_010_500);
   }
 
   private void advance(int from, int to) {
