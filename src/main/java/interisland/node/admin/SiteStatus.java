@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +54,9 @@ public record SiteStatus(
                 name,
                 transport.silent().contains(name),
                 transport.heardAt(name),
-                its.stream()
-                    .map(FeedStatus.Downstream::behindSince)
-                    .filter(Objects::nonNull)
+                Stream.concat(
+                        its.stream().flatMap(each -> Stream.ofNullable(each.behindSince())),
+                        unheardRestore(island, name))
                     .min(Long::compare)
                     .orElse(null),
                 its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
@@ -64,5 +65,11 @@ public record SiteStatus(
     }
     sites.sort(WORST_FIRST);
     return sites;
+  }
+
+  /** The time of a restore since which the site has not been heard. That forgets its feeds. */
+  private static Stream<Long> unheardRestore(Island island, String site) {
+    long heardAt = island.transport().heardAt(site);
+    return Stream.of(island.state().epoch()).filter(epoch -> heardAt != 0 && heardAt < epoch);
   }
 }
