@@ -86,6 +86,9 @@ public interface ConvergenceLayer {
   /** The party does not answer, so try another of its addresses if it has any. */
   default void silent(String party) {}
 
+  /** The bundle that is being received reports news on our packets, which no recording can. */
+  default void proven(String party) {}
+
   /** The most of a contact's rate that spare repair may take, from 0 to 1. */
   default double spareShare() {
     return 1;

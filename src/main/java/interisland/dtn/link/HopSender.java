@@ -120,6 +120,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long expectantSince = Long.MAX_VALUE;
   private long probedAt;
   private long resent;
+  private long confirmed;
   private boolean silent;
 
   /** A probe was answered and no report has followed, so another invitation would not help. */
@@ -453,7 +454,9 @@ final class HopSender implements OutboundSession.Outcomes {
     rate.report(report, timing);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
+      long before = session.unconfirmed();
       session.report(report, now);
+      confirmed += before - session.unconfirmed();
       if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
         session.giveUpGaps(report);
       }
@@ -511,6 +514,11 @@ final class HopSender implements OutboundSession.Outcomes {
 
   long queued() {
     return lanes.stream().mapToLong(backlog::count).sum();
+  }
+
+  /** How many packets reports have confirmed. */
+  long confirmed() {
+    return confirmed;
   }
 
   long resent() {

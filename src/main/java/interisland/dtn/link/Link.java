@@ -326,7 +326,11 @@ public final class Link {
     } else {
       hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
     }
+    long confirmed = neighbour.sender.confirmed();
     take(neighbour, opened.frame(), opened.tag(), datagram.length, now);
+    if (neighbour.sender.confirmed() > confirmed) {
+      node.wire().proven(neighbour.name);
+    }
     return Optional.of(neighbour.name);
   }
 

@@ -74,13 +74,16 @@ final class Pacer {
     held.clear();
   }
 
-  /** Sends what is held: all of it, or one datagram in a contact that may be too short for all. */
+  /**
+   * Sends what is held: all of it, or one datagram if the contact's length or cap may not allow
+   * all.
+   */
   void release(Window window, IntPredicate pay) {
     do {
       Held next = held.remove();
       sent(window, next.datagram.length);
       next.outlet.send(next.datagram, () -> pay.test(next.datagram.length));
-    } while (isHolding() && fragmentBytes.isEmpty());
+    } while (isHolding() && fragmentBytes.isEmpty() && !window.isCapped());
   }
 
   void sent(Window window, int datagramBytes) {

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,12 +59,16 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Map<String, Integer> chosen = new HashMap<>();
   private final Map<String, Integer> searched = new HashMap<>();
   private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
+  private final ProvenAddresses proven = new ProvenAddresses();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING);
 
   /** The listed and the unlisted addresses, for the thread that receives. */
   private final Set<SocketAddress> familiar = ConcurrentHashMap.newKeySet();
+
+  /** Where the datagram that the link is reading came from. */
+  private @Nullable InetSocketAddress reading;
 
   private volatile double spareShare = 1;
   private volatile Runnable refresh = () -> {};
@@ -101,6 +106,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
         party -> !listed(party).equals(addresses.getOrDefault(party, List.of()));
     chosen.keySet().removeIf(changed);
     unlisted.keySet().removeIf(changed);
+    proven.forgetIf(changed);
     List.copyOf(failing).stream().filter(changed).forEach(this::clearAlarm);
     neighbours = addresses;
     familiar.retainAll(new HashSet<>(unlisted.values()));
@@ -144,7 +150,14 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   public void search(String party, byte[] probe, BooleanSupplier paid) {
     int turn = (searched.getOrDefault(party, 0) + 1) % Math.max(1, listed(party).size());
     searched.put(party, turn);
-    sendTo(party, () -> targets(party, turn, true), probe, paid);
+    sendTo(
+        party,
+        () ->
+            Stream.concat(targets(party, turn, true).stream(), proven.of(party, true).stream())
+                .distinct()
+                .toList(),
+        probe,
+        paid);
   }
 
   @Override
@@ -188,6 +201,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     if (turn == listed(party).size() && (answer || turn == 1)) {
       targets.addAll(listed(party));
     }
+    proven.of(party, false).ifPresent(targets::add);
     return targets;
   }
 
@@ -209,6 +223,13 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   @Override
   public void silent(String party) {
     chosen.put(party, (chosen.getOrDefault(party, 0) + 1) % Math.max(1, addresses(party).size()));
+  }
+
+  @Override
+  public void proven(String party) {
+    if (reading != null) {
+      proven.prove(party, reading);
+    }
   }
 
   @Override
@@ -255,8 +276,10 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
           loop.execute(
               () -> {
                 room.release(places);
+                reading = from;
                 link.receive(datagram, from.getAddress().getHostAddress())
                     .ifPresent(party -> heard(party, from));
+                reading = null;
               });
         }
       } catch (IOException e) {
@@ -273,8 +296,10 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     familiar.add(address);
     if (listed(party).contains(address)) {
       chosen.put(party, listed(party).indexOf(address));
+      proven.forget(party);
     } else {
       unlisted.put(party, address);
+      proven.heard(party, address);
     }
   }
 }

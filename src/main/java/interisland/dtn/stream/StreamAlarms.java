@@ -3,6 +3,8 @@ package interisland.dtn.stream;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Stalls;
 import interisland.cluster.state.StateContext;
+import interisland.federation.plan.Routes;
+import interisland.federation.plan.Window;
 import java.util.function.Supplier;
 
 /** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
@@ -72,9 +74,27 @@ final class StreamAlarms {
           now,
           replica.loop().nanos(),
           at -> outlook.get().roundTrip(replica.island(), island, at),
-          cause);
+          cause + capOnTheWay(stalls.equals(outgoing), island, now));
     } else {
       stalls.done(island);
     }
+  }
+
+  /** What to add to an alarm if a daily cap may be its cause. */
+  private String capOnTheWay(boolean outward, String island, long now) {
+    Routes routes = outlook.get().routes();
+    return routes
+        .route(outward ? replica.island() : island, outward ? island : replica.island(), now)
+        .stream()
+        .flatMap(route -> route.hops().stream())
+        .flatMap(
+            hop -> routes.plan().currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream())
+        .filter(Window::isCapped)
+        .findFirst()
+        .map(
+            capped ->
+                ". But first look for link-capped at %s: max_bytes_per_day may be holding them back"
+                    .formatted(capped.from()))
+        .orElse("");
   }
 }

@@ -199,6 +199,11 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  @Override
+  public void proven(String party) {
+    datagrams.proven(party);
+  }
+
   /** A session keeps itself alive. */
   @Override
   public boolean needsKeepalives(String party) {

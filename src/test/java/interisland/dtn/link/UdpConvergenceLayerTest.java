@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -151,6 +152,61 @@ class UdpConvergenceLayerTest {
       assertThat(receive(listed).getData()[0]).isEqualTo((byte) 4);
       assertThat(receive(moved).getData()[0]).isEqualTo((byte) 5);
       assertThat(receive(listed).getData()[0]).as("only one copy was paid").isEqualTo((byte) 6);
+    }
+  }
+
+  @Test
+  void aLearntAddressOutlivesReplaysAndOtherNeighboursEdits() throws Exception {
+    try (var ship = new DatagramSocket(ANY_PORT);
+        var replayer = new DatagramSocket(ANY_PORT);
+        var loop = new ThreadLoop("link");
+        var channel = DatagramChannel.open().bind(ANY_PORT);
+        var wire = new UdpConvergenceLayer(channel, Map.of(), new Alarms())) {
+      Semaphore read = new Semaphore(0);
+      wire.start(
+          loop,
+          (datagram, _) -> {
+            if (datagram[0] == 1) {
+              wire.proven("ship");
+            }
+            read.release();
+            return Optional.of("ship");
+          });
+      var fresh = new DatagramPacket(new byte[] {1}, 1, channel.getLocalAddress());
+      var hail = new DatagramPacket(new byte[] {0}, 1, channel.getLocalAddress());
+      ship.send(fresh);
+      read.acquire();
+      loop.execute(() -> wire.use(Map.of("shop", List.of(address(replayer)))));
+      loop.execute(() -> wire.send("ship", new byte[] {2}));
+      assertThat(receive(ship).getData()).containsExactly(2);
+
+      replayer.send(hail);
+      read.acquire();
+      loop.execute(() -> wire.search("ship", new byte[] {3}, () -> true));
+      assertThat(receive(ship).getData()).containsExactly(3);
+
+      ship.send(hail);
+      read.acquire();
+      replayer.send(hail);
+      read.acquire();
+      loop.execute(() -> wire.send("ship", new byte[] {4}));
+      assertThat(receive(ship).getData()).containsExactly(4);
+    }
+  }
+
+  @Test
+  void aRepeatedHailReachesEveryAddressAndScatteredDataTheOneDrawn() throws IOException {
+    try (var first = new DatagramSocket(ANY_PORT);
+        var second = new DatagramSocket(ANY_PORT);
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT, Map.of("mars", List.of(address(first), address(second))), new Alarms())) {
+      wire.scatter("mars", -3, new byte[] {1}, () -> true);
+      wire.hailAll("mars", new byte[] {2}, () -> true);
+
+      assertThat(receive(second).getData()).containsExactly(1);
+      assertThat(receive(second).getData()).containsExactly(2);
+      assertThat(receive(first).getData()).containsExactly(2);
     }
   }
 

@@ -157,7 +157,7 @@ class OneMachineTest {
   }
 
   private void ring(String first, String second, String third, long lightMs) {
-    space.oneWay(first, second, ALWAYS, RATE, lightMs, Noise.NONE);
+    space.relays("r").oneWay(first, second, ALWAYS, RATE, lightMs, Noise.NONE);
     space.oneWay(second, third, ALWAYS, RATE, 10, Noise.NONE);
     space.oneWay(third, first, ALWAYS, RATE, lightMs, Noise.NONE).publish();
     var _ = new Orbiter(space, "r");

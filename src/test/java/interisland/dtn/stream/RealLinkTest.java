@@ -117,6 +117,33 @@ class RealLinkTest {
   }
 
   @Test
+  void aCapAdmitsEveryFragmentThoughEachGoesToTwoAddresses() {
+    open(256_000, 300, Noise.NONE.through(new Modem(256_000, 1420)));
+    space.contacts.replaceAll(contact -> contact.capped(140_000));
+    space.publish().run(SECOND);
+    there.paidFor = 2;
+    a.write("b", Channel.DELTA, 1, 2000);
+
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * MINUTE)).isTrue();
+  }
+
+  @Test
+  void alarmsThatACapMayCauseNameIt() {
+    open(256_000, 300, Noise.NONE);
+    space.contacts.replaceAll(contact -> contact.capped(40_000));
+    space.publish().run(SECOND);
+    a.write("b", Channel.DELTA, 1, 100_000);
+    space.run(HOUR);
+
+    assertThat(b.alarms.active())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.cause().contains("max_bytes_per_day"));
+    assertThat(a.alarms.active())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.cause().contains("max_bytes_per_day"));
+  }
+
+  @Test
   void datagramsAreWholeAgainOnceThePathTakesThem() {
     open(PLANNED, 100, Noise.NONE.through(new Modem(PLANNED, 576)));
     var _ = deliver(10);

@@ -72,6 +72,9 @@ final class Space {
     /** Whether each address that the sender lists leads to a gateway that lives. */
     List<Boolean> addresses = List.of(true);
 
+    /** How many addresses each datagram is paid for. */
+    int paidFor = 1;
+
     int chosen;
     int hailsToAll;
   }
@@ -212,6 +215,14 @@ final class Space {
         List<Boolean> addresses = direction(from, party).addresses;
         if (paid.getAsBoolean() && addresses.get(Math.floorMod(draw, addresses.size()))) {
           wire.send(party, datagram);
+        }
+      }
+
+      @Override
+      public void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
+        ConvergenceLayer.super.sendPaid(party, datagram, answer, paid);
+        for (int copy = 1; copy < direction(from, party).paidFor; copy++) {
+          var _ = paid.getAsBoolean();
         }
       }
 
