@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.Expectation.class)
 public @interface KnownBug {
-  /** The bug's id in the journal's table. Give it to {@code as} in the assertion that shows it. */
+  /** The bug's name. Give it to {@code as} in the assertion that shows it. */
   String value();
 
   /** Turns the expected failure into a skip. */

@@ -104,7 +104,7 @@ final class Explanation {
     Zone zone = zoneOf(name);
     return switch (answer.status()) {
       case MISS -> miss(name, zone);
-      case OK -> found(zone);
+      case OK -> endsAtAlias() ? brokenChain() : found(zone);
       case NXDOMAIN -> absent(name + " does not exist", zone);
       case NODATA -> absent(name + " has no record of type " + Type.string(type), zone);
       case REFUSED -> homeless(name);
@@ -124,6 +124,23 @@ final class Explanation {
                   + " or failed for it.",
               "At the resolver's island, see `resolver list --json`, and repeat `resolver add` with `--types`.");
     };
+  }
+
+  private boolean endsAtAlias() {
+    return type != Type.CNAME
+        && type != Type.ANY
+        && !answer.records().isEmpty()
+        && answer.records().getLast().type() == Type.CNAME;
+  }
+
+  private Verdict brokenChain() {
+    Name target = Name.fromWire(answer.records().getLast().data(), 0);
+    Answer rest = Lookup.answer(zones, target, type, island.state().clock().now());
+    return rest.status() == Answer.Status.REFUSED
+        ? homeless(target)
+        : new Verdict(
+            "Its aliases loop, or are too many to follow, at " + target + ".",
+            "Point one of them at a name that has records.");
   }
 
   private Verdict found(@Nullable Zone zone) {
@@ -212,6 +229,11 @@ final class Explanation {
           "Bring that catalog's primary back. If it has gained no member, run `interisland rewind %s`."
               .formatted(catalogs.getFirst()));
     }
+    if (origin != null && island.feeds().awaitsAdoption(origin)) {
+      return new Verdict(
+          origin + " was restored or rebuilt, and nothing is taken from there until it is adopted.",
+          "Run `interisland adopt " + origin + "`.");
+    }
     if (Misses.awaitsCuts(zones, anchor)) {
       return new Verdict(
           "The zone here lacks it, but "
@@ -228,8 +250,10 @@ final class Explanation {
     }
     if (Misses.isAwaited(zones, anchor)) {
       return new Verdict(
-          "Its zone is moving between two islands, so there is nobody to ask yet.",
-          "Finish the move: add the zone's last export at the new island.");
+          "There is nobody to ask yet: its zone is moving between two islands, or its island has closed the suffix.",
+          "To finish a move, add the zone's last export at the new island. Otherwise see `interisland status` at "
+              + origin
+              + ".");
     }
     if (zone != null && (zone.info().unsound() || zone.info().barred())) {
       return new Verdict(

@@ -389,6 +389,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed != null && feed.forks.hasApex(apex);
   }
 
+  public boolean awaitsAdoption(String origin) {
+    Feed feed = registry().feeds.get(origin);
+    return feed != null && feed.offer.awaitsAdoption(feed.epoch());
+  }
+
   /** Whether a forked replica is withheld because its origin has hidden or removed the zone. */
   public boolean isWithdrawn(Zone zone) {
     Feed feed = registry().feeds.get(zone.info().origin());

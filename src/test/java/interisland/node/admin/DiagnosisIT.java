@@ -99,6 +99,20 @@ class DiagnosisIT {
   }
 
   @Test
+  void aliasesThatLeadToNoRecordsAreNotCalledAnswered() {
+    for (String alias :
+        List.of(
+            "shop.tharsis. 60 CNAME shop.com.",
+            "ping.tharsis. 60 CNAME pong.tharsis.",
+            "pong.tharsis. 60 CNAME ping.tharsis.")) {
+      at("tharsis", "update", "--zone", "tharsis.", "--add", alias).ok();
+    }
+    assertThat(explain("tharsis", "shop.tharsis.")).contains("shop.com. is under no island's");
+    assertThat(explain("tharsis", "ping.tharsis.")).contains("aliases loop");
+    assertThat(explain("tharsis", "ping.tharsis.", "CNAME")).contains("It is answered");
+  }
+
+  @Test
   void aNameThatTheResolverDoesNotBringIsListed() throws IOException {
     try (DatagramSocket mute = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
       at("earth", "resolver", "add", "example.", "127.0.0.1:" + mute.getLocalPort()).ok();

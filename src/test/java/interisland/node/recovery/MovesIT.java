@@ -35,6 +35,8 @@ class MovesIT {
       drill.lab().restart("earth-1", "earth-2", "earth-3");
       assertThat(List.of(drill.outcome("earth-2", NEW), drill.outcome("tharsis-1", NEW)))
           .containsOnly("pending");
+      assertThat(at(drill, "tharsis", "lookup", NEW, "--explain").ok())
+          .contains("is moving", "closed the suffix", "interisland status");
 
       assertThat(at(drill, "tharsis", "zone", "add", export(drill, "earth", "last.zone")).ok())
           .contains("at serial " + serial + ",");

@@ -70,6 +70,12 @@ class RestoreIT {
       assertThat(Serials.isNewer((int) fresh, (int) lost + 1_000_000)).isTrue();
 
       drill.awaitAlarm("tharsis-1", "new-epoch");
+      assertThat(
+              drill
+                  .lab()
+                  .command("lookup", "new.library.earth.", "--explain", "--island=tharsis")
+                  .ok())
+          .contains("Run `interisland adopt earth`");
       eventually(
           () ->
               assertThat(

@@ -1,0 +1,13 @@
+# A broken alias was explained as answered
+
+Script: `explain_calls_broken_alias_answered`. It has no id. Found by the independent check of the operator's tools.
+
+**How it showed.** `lookup --explain` said "It is answered" of aliases that loop, or that end under no island's suffix.
+
+**Cause.** Such a chain ends with the status of an answer, and the explanation looked no further.
+
+**Fix.** If the last record is an alias that was not asked for, the verdict is that of its target, or says that the aliases loop.
+
+**Test.** `DiagnosisIT.aliasesThatLeadToNoRecordsAreNotCalledAnswered`.
+
+**Cost.** None.
