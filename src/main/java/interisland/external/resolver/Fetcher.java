@@ -14,12 +14,14 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Failover;
 import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
+import interisland.zone.Admission;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,7 @@ final class Fetcher {
 
   private final LookQueues queues;
   private final LackingTypes lacking;
+  private final EchoWatch echoes;
   private final Function<Name, Optional<Fetcher>> fetchers;
 
   /** The held names whose next look an alias awaits. Each future gives whether it was confirmed. */
@@ -123,6 +126,9 @@ final class Fetcher {
             replica.loop(),
             (name, type) -> inquiry(name, queues.window(Queue.FAILING)).ask(type),
             name -> schedule(name, replica.clock().now()));
+    echoes =
+        new EchoWatch(
+            replica.loop(), name -> inquiry(name, queues.window(Queue.FAILING)).ask(Type.CNAME));
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
@@ -212,6 +218,7 @@ final class Fetcher {
     partlyAnswered.remove(name);
     queues.remove(name);
     lacking.forget(name);
+    echoes.forget(name);
     awaited.remove(name);
     confirmations.remove(name);
     streaks.remove(name);
@@ -221,6 +228,7 @@ final class Fetcher {
     closed = true;
     queues.close();
     lacking.close();
+    echoes.close();
   }
 
   /**
@@ -292,7 +300,9 @@ final class Fetcher {
     return inquiry(name, window)
         .run(
             earlier.parts,
-            lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
+            entry.isSound()
+                ? lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types()))
+                : Set.of())
         .handleAsync(
             (finding, failure) -> {
               Entry now = zone.entry(name);
@@ -304,6 +314,12 @@ final class Fetcher {
                   new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
+              }
+              if (look.held != null
+                  && !finding.witnessed()
+                  && !Admission.has(finding.verdict().records(), Type.CNAME)
+                  && echoes.check(name)) {
+                return look.outdate();
               }
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
@@ -484,7 +500,7 @@ final class Fetcher {
       return confirmNothing();
     }
 
-    /** Keeps a held name that the resolver contradicts, and has it marked stale. */
+    /** Keeps a held name that the resolver contradicts or only echoes, and has it marked stale. */
     CompletableFuture<Agenda.Next> outdate() {
       endTrouble();
       return store(
@@ -549,7 +565,10 @@ final class Fetcher {
       }
       return stored.handleAsync(
           (_, failure) -> {
-            confirmed = failure == null && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE);
+            confirmed =
+                failure == null
+                    && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE)
+                    && !renewal.unconfirmed().contains(Type.A);
             if (failure == null && renewal.isWhollyApart()) {
               confirmations.remove(name);
             } else if (failure == null

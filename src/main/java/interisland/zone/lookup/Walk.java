@@ -459,6 +459,11 @@ final class Walk {
     if (parent == null) {
       return zones.isUnlisted(link.name, above, link.length) ? null : zone;
     }
+    if (zone != null
+        && Delegations.isResolvers(parent)
+        && LocalZones.covers(parent.apex(), link.toName())) {
+      return zone; // no resolver is asked about a private name
+    }
     Kind kind = find(parent, link);
     if (kind == null || (kind == Kind.DELEGATED && link.node.ownerOffset() == 0)) {
       return parent;
@@ -547,6 +552,9 @@ final class Walk {
 
   private @Nullable Status select(ChainStep link, int type, boolean everySet) {
     if ((type == Type.ANY && everySet) ? link.selectAll() : link.select(type)) {
+      if (type == Type.DNAME) {
+        noteRepeatedDname(link);
+      }
       return Status.OK;
     }
     if (!link.select(Type.CNAME)) {
@@ -568,12 +576,16 @@ final class Walk {
       return cut(link);
     }
     link.select(Type.DNAME);
-    for (int i = 0; i < count - 1; i++) {
-      link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
-    }
+    noteRepeatedDname(link);
     Status ended = follow(link, link.node.ownerOffset());
     link.redirects = ended != Status.TOO_LONG;
     return link.redirects && (type == Type.CNAME || type == Type.ANY) ? Status.OK : ended;
+  }
+
+  private void noteRepeatedDname(ChainStep link) {
+    for (int i = 0; i < count - 1; i++) {
+      link.repeats |= links[i].redirects && link.hasOwnerOf(links[i]);
+    }
   }
 
   /** Ends a chain before the alias that is one too many. */
