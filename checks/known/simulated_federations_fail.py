@@ -11,7 +11,6 @@ SOUND_SEED = 1
 
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
-    "streams-stall-after-an-exile": (5119700, "was 0% full"),
     "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
     "exile-outlasts-the-limit": (5105700, "never reaches"),

@@ -154,7 +154,7 @@ class AlarmsTest {
     assertThat(alarms()).doesNotContain("withheld");
   }
 
-  private static Dialer resolverOf(Rr record) {
+  static Dialer resolverOf(Rr record) {
     return new Dialer() {
       @Override
       public int newId() {

@@ -9,6 +9,8 @@ import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.external.resolver.OutsideCommand;
+import interisland.external.resolver.WayOut;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
@@ -81,6 +83,25 @@ class CappedLinkTest {
     }
     run(DAY + HOUR);
     assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void anOutsideNameIsAnsweredFromTheShareThatIsKeptForMisses() {
+    open();
+    Name www = Name.of("www.out.shore.");
+    var shore = machine("shore").gateway();
+    shore.callOut(AlarmsTest.resolverOf(new Rr(www, Type.A, 86_400, new byte[4])));
+    var way = new WayOut(www.parent(), Servers.RESOLVER, DAY, 300, 99, List.of(Type.A));
+    world.await(shore.island().state().propose(new OutsideCommand.Open(way)));
+    run(HOUR);
+    addMoreThanADayCarries();
+    run(10 * MINUTE);
+    assertThat(alarms()).anyMatch(alarm -> alarm.contains("link-capped"));
+    var desk = machine("ship").gateway().desk();
+    var _ = world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), www, Type.A, false));
+    run(2 * MINUTE);
+
+    assertThat(lookUp(www, Type.A)).isEqualTo(Answer.Status.OK);
   }
 
   @Test

@@ -79,6 +79,9 @@ final class Gossip {
   /** For each silent neighbour, how long our log was when it was reminded. Not stored. */
   private final Map<String, Long> reminded = new TreeMap<>();
 
+  /** The sites whose wish has come since they were last sent anything. It steers only the link. */
+  private final Set<String> wishing = new HashSet<>();
+
   private long life;
   private @Nullable Topology indexed;
   private NavigableSet<String> neighbours = new TreeSet<>();
@@ -299,6 +302,9 @@ final class Gossip {
       post(party, new Notice.KeysQuestion());
       peer.keysAsked = federationState.keysVersion(federationState.self);
     }
+    if (wishing.remove(party) || wishes.isUnread(party, peer.has())) {
+      notices.hurry(party);
+    }
     peer.repeats = repeat ? peer.repeats + 1 : 0;
     peer.sentAt = now;
     if (peer.repeats >= REPEATS_BEFORE_ALARM) {
@@ -446,6 +452,9 @@ final class Gossip {
     if (took || stranger) {
       acknowledge(peer);
     }
+    if (wishing.contains(peer.name)) {
+      notices.hurry(peer.name); // its next wish waits for this acknowledgement
+    }
     if (took && stranger) {
       peer.strayed = true;
       neighbours.add(peer.name);
@@ -494,6 +503,7 @@ final class Gossip {
     switch (aside) {
       case Aside.Wish wish -> {
         briefings.hear(peer.name, wish, peer.read == 0);
+        wishing.add(peer.name);
         indexed = neighbours.contains(peer.name) ? indexed : null;
       }
       case Aside.Briefing briefing -> wishes.hear(peer.name, briefing);

@@ -94,6 +94,11 @@ final class Wishes {
     }
   }
 
+  /** Whether the last wish is for that party, and lies past what it has read of the log. */
+  boolean isUnread(String party, long confirmed) {
+    return party.equals(authority()) && confirmed < state.lastAt;
+  }
+
   /** Whether there is a new wish. It waits until the authority has the log up to the last one. */
   boolean isDue(long confirmed) {
     Addressed next = wanted();

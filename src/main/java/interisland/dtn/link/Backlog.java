@@ -97,6 +97,10 @@ final class Backlog {
 
   private final Map<CustodyQueue, String> custodians = new HashMap<>();
   private final Map<String, SortedSet<CustodyQueue>> assigned = new HashMap<>();
+
+  /** It outlasts a change of role, since every node is told. */
+  private final Map<CustodyQueue, Long> hurriedBelow = new HashMap<>();
+
   private final Outages outages;
   private Set<Leg> failed = Set.of();
   private @Nullable List<String> silentInOrder;
@@ -153,6 +157,14 @@ final class Backlog {
       packets.ageMs = Math.min(packets.ageMs, ageMs);
       unassigned.add(lane);
     }
+  }
+
+  synchronized void hurry(CustodyQueue lane, long below) {
+    hurriedBelow.put(lane, below);
+  }
+
+  synchronized boolean isHurried(CustodyQueue lane) {
+    return peek(lane, 0).orElse(Long.MAX_VALUE) < hurriedBelow.getOrDefault(lane, 0L);
   }
 
   /** The packet need not leave after all. */

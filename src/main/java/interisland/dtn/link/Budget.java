@@ -17,10 +17,11 @@ final class Budget {
     URGENT,
     NOTHING;
 
-    boolean admits(CustodyQueue lane) {
+    boolean admits(CustodyQueue lane, boolean hurried) {
       int priority = lane.priority();
       boolean urgent =
-          priority == Packet.ACK_PRIORITY
+          hurried
+              || priority == Packet.ACK_PRIORITY
               || (priority > Packet.NOTICE_PRIORITY && priority < Packet.BULK_PRIORITY);
       return this == ALL || (this == URGENT && urgent);
     }

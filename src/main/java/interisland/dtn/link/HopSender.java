@@ -234,7 +234,7 @@ final class HopSender implements OutboundSession.Outcomes {
     } else {
       capped =
           Stream.concat(capped.stream(), lanes.stream())
-              .filter(lane -> !leave.admits(lane))
+              .filter(lane -> !leave.admits(lane, backlog.isHurried(lane)))
               .distinct()
               .toList();
       lanes.removeAll(capped);

@@ -226,6 +226,11 @@ public final class Link {
     }
   }
 
+  /** Has a cap count a lane's packets below this index as urgent. Any thread may call. */
+  public void hurry(CustodyQueue lane, long below) {
+    backlog.hurry(lane, below);
+  }
+
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
     return isHeldByCap(destination, priority) ? 0 : backlog.room(destination, priority);

@@ -18,6 +18,11 @@ public interface Notices {
   /** Takes a packet of ours into custody. At a gateway, only while a command is applied. */
   void send(CustodyQueue lane, Packet packet);
 
+  /**
+   * A miss may wait for the notices so far sent to that party, so they may use its share of a cap.
+   */
+  default void hurry(String party) {}
+
   /** Whether a notice for that party could leave now or within seconds. */
   boolean canReach(String party);
 

@@ -316,6 +316,14 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       }
 
       @Override
+      public void hurry(String party) {
+        var lane = new CustodyQueue(Packet.NOTICE_PRIORITY, party, replica.island());
+        if (running != null) {
+          running.link.hurry(lane, custody.next(lane));
+        }
+      }
+
+      @Override
       public boolean canReach(String party) {
         Link link = linkTo(party, Channel.CONTROL);
         return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;

@@ -39,6 +39,9 @@ final class Directories {
   /** What was done, for the message of a failure. */
   final List<String> story = new ArrayList<>();
 
+  /** Whether a cap holds each island's notices back until they are hurried. */
+  boolean rationed;
+
   private final Scheduler scheduler = new Scheduler();
   private final Map<String, Island> running = new TreeMap<>();
   private long skipped;
@@ -127,6 +130,7 @@ final class Directories {
     replica.state.found(now(), now());
     var directory = replica.state.add(new Directory(replica.state, CheapCurves.INSTANCE));
     var island = new Island(replica, directory, new ArrayList<>());
+    List<Runnable> held = new ArrayList<>();
     directory.connect(
         new Notices() {
           @Override
@@ -136,7 +140,16 @@ final class Directories {
 
           @Override
           public void send(CustodyQueue lane, Packet packet) {
-            carry(name, lane.destination(), packet);
+            held.add(() -> carry(name, lane.destination(), packet));
+            if (!rationed) {
+              hurry(lane.destination());
+            }
+          }
+
+          @Override
+          public void hurry(String party) {
+            held.forEach(Runnable::run);
+            held.clear();
           }
 
           @Override

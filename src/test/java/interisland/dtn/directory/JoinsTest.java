@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,6 +62,21 @@ class JoinsTest {
       all.passDays(1);
     }
     all.names().forEach(name -> check(name, name + " in seed " + seed + ", after " + all.story));
+  }
+
+  @Test
+  void aCapHoldsBackNoWishNorItsBriefing() {
+    for (String site : List.of("site1", "site2", "site3")) {
+      all.addSite("hq", site);
+      all.start(site, all.at("hq").excerptOf(site));
+    }
+    all.settle();
+    all.rationed = true;
+    for (String other : List.of("site2", "site3")) {
+      all.replica("site1").entry(() -> all.at("site1").inquire(Name.of(other + ".fleet.")));
+      all.settle();
+      assertThat(all.known("site1").party(other)).isNotNull();
+    }
   }
 
   private void step() {

@@ -8,11 +8,15 @@ import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
+import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.NeighbourStatus;
+import interisland.dtn.link.Packet;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +129,24 @@ class RealLinkTest {
     a.write("b", Channel.DELTA, 1, 2000);
 
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * MINUTE)).isTrue();
+  }
+
+  @Test
+  void onlyHurriedNoticesUseTheShareThatACapKeepsForMisses() {
+    open(256_000, 300, Noise.NONE);
+    space.contacts.replaceAll(contact -> contact.capped(40_000));
+    space.publish().run(SECOND);
+    a.write("b", Channel.DELTA, 1, 100_000);
+    space.run(MINUTE);
+    List<Packet> read = new ArrayList<>();
+    b.transport().notices().listen(read::add);
+    var lane = new CustodyQueue(Packet.NOTICE_PRIORITY, "b", "a");
+    a.transport().notices().send(lane, Packet.notice(1, 2, new byte[] {1}));
+    a.transport().notices().hurry("b");
+    a.transport().notices().send(lane, Packet.notice(1, 2, new byte[] {2}));
+    space.run(MINUTE);
+
+    assertThat(read).map(Packet::sealed).containsExactly(new byte[] {1});
   }
 
   @Test

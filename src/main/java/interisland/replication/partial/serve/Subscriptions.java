@@ -407,6 +407,9 @@ public final class Subscriptions implements Ledger.Listener {
         subscriber.marks.add(entry);
       }
       subscriber.change(subscription.apex(), served -> served.marked++);
+      if (state.owed()) {
+        subscriber.awaitedSeals.add(apex);
+      }
     }
   }
 
