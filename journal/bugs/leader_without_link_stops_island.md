@@ -10,4 +10,4 @@ Script: `leader_without_link_stops_island`. Found by an independent check.
 
 **Tests.** `OneMachineTest.aLeaderThatCannotSendPassesTheLeadOn`.
 
-**Cost, and what was rejected.** A leader that hears but cannot send looks like a neighbour that hears nobody. So such a neighbour also moves the lead, at pauses that double from an hour to a day for each gateway.
+**Cost, and what was rejected.** A leader that hears but cannot send looks like a neighbour that hears nobody. So such a neighbour also moves the lead, at pauses that double from an hour to a day for each gateway. The first version kept a pause for each neighbour, so a fleet's broken links would have kept the lead moving.

@@ -114,6 +114,7 @@ public final class Link {
 
   private final Agenda agenda = new Agenda();
   private final Hearsay hearsay = new Hearsay();
+  private final OwnFault ownFault = new OwnFault();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
   private final Map<String, Budget> budgets = new HashMap<>();
@@ -197,7 +198,7 @@ public final class Link {
               leading = false;
               batchers.clear();
               pacers.values().forEach(Pacer::dropHeld);
-              neighbours.values().forEach(neighbour -> neighbour.ownFault.dismiss());
+              ownFault.dismissAll();
               neighbours
                   .values()
                   .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
@@ -325,7 +326,7 @@ public final class Link {
       return Optional.empty();
     }
     Neighbour neighbour = neighbour(opened.neighbour());
-    neighbour.ownFault.heardHere(now);
+    ownFault.heardHere(neighbour.name, now);
     if (leading) {
       hearsay.had(opened);
     } else {
@@ -358,7 +359,8 @@ public final class Link {
       neighbour.heard(note.tag(), now);
       note.frames().forEach(frame -> take(neighbour, frame, note.tag(), 0, now));
     }
-    if (neighbour.sender.isSilent() && neighbour.ownFault.heardByFollower(neighbour.timing, now)) {
+    if (neighbour.sender.isSilent()
+        && ownFault.heardByFollower(neighbour.name, neighbour.timing, now)) {
       passLead.run();
     }
   }
@@ -369,6 +371,9 @@ public final class Link {
       neighbour.receive(frame, tag, bytes, now);
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
+    }
+    if (!neighbour.sender.isSilent()) {
+      ownFault.dismiss(neighbour.name);
     }
     if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));

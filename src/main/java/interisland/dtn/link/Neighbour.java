@@ -20,7 +20,7 @@ final class Neighbour {
   final String name;
   final HopReceiver receiver;
   final Keepalive keepalive = new Keepalive();
-  final OwnFault ownFault = new OwnFault();
+
   final BlindAim aim = new BlindAim();
   HopSender sender;
   Timing timing;
@@ -82,9 +82,6 @@ final class Neighbour {
       case Frame.News news -> outages.heard(name, news.outages());
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
-    }
-    if (!sender.isSilent()) {
-      ownFault.dismiss();
     }
   }
 

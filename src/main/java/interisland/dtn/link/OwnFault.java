@@ -1,49 +1,62 @@
 package interisland.dtn.link;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Decides when a leader takes a neighbour's silence for a fault of its own machine, and lets a
  * follower that hears the neighbour try. Times are mission milliseconds.
  */
 final class OwnFault {
-  private static final long NEVER = Long.MAX_VALUE;
-
-  /** Time for another probe, if the leader hears the neighbour too. */
+  /** Time for another probe, unless the leader hears nobody. */
   private static final long PATIENCE_MS = 20_000;
 
   private static final long FIRST_PAUSE_MS = 3_600_000;
   private static final long LAST_PAUSE_MS = 24 * FIRST_PAUSE_MS;
 
-  private long heardHereAt = Long.MIN_VALUE;
-  private long suspectedAt = NEVER;
+  /** Pauses are so many times shorter for a neighbour that the leader does not hear. */
+  private static final int HASTE = 16;
+
+  private final Map<String, Long> heardAt = new HashMap<>();
+  private final Map<String, Long> suspectedAt = new HashMap<>();
+  private long anyHeardAt;
   private long passedAt;
   private long pauseMs;
 
-  void heardHere(long now) {
-    heardHereAt = now;
+  void heardHere(String neighbour, long now) {
+    heardAt.put(neighbour, now);
+    anyHeardAt = now;
   }
 
-  /** The neighbour is not silent, or this node has stopped leading. */
-  void dismiss() {
-    suspectedAt = NEVER;
+  /** The neighbour is not silent. */
+  void dismiss(String neighbour) {
+    suspectedAt.remove(neighbour);
+  }
+
+  void dismissAll() {
+    suspectedAt.clear();
   }
 
   /**
-   * A follower has heard the silent neighbour. Returns whether to pass it the lead. If the leader
-   * hears the neighbour too, the fault is more likely the link's, so that is tried ever more
-   * seldom.
+   * A follower has heard a silent neighbour. Returns whether to pass it the lead. If the leader
+   * hears anybody, the fault may be the link's, so that is tried ever more seldom, however many are
+   * silent.
    */
-  boolean heardByFollower(Timing timing, long now) {
-    suspectedAt = Math.min(suspectedAt, now);
-    long overdue = timing.answer(suspectedAt).map(Timing.Answer::overdue).orElse(NEVER);
-    boolean deaf = heardHereAt < suspectedAt - PATIENCE_MS;
-    if (deaf
-        ? now <= overdue
-        : now - PATIENCE_MS <= overdue || Math.abs(now - passedAt) < pauseMs) {
-      return false;
+  boolean heardByFollower(String neighbour, Timing timing, long now) {
+    long since = suspectedAt.merge(neighbour, now, Math::min);
+    long overdue = timing.answer(since).map(Timing.Answer::overdue).orElse(Long.MAX_VALUE);
+    long restedMs = Math.abs(now - passedAt);
+    boolean unheard = heardAt.getOrDefault(neighbour, 0L) < since - PATIENCE_MS;
+    boolean due =
+        anyHeardAt < since - PATIENCE_MS
+            ? now > overdue
+            : now - PATIENCE_MS > overdue && restedMs >= (unheard ? pauseMs / HASTE : pauseMs);
+    if (due) {
+      passedAt = now;
+      pauseMs =
+          restedMs > 2 * LAST_PAUSE_MS ? FIRST_PAUSE_MS : Math.min(2 * pauseMs, LAST_PAUSE_MS);
+      dismissAll();
     }
-    passedAt = now;
-    pauseMs = Math.clamp(2 * pauseMs, FIRST_PAUSE_MS, LAST_PAUSE_MS);
-    dismiss();
-    return true;
+    return due;
   }
 }

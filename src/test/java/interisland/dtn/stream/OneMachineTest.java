@@ -69,13 +69,17 @@ class OneMachineTest {
   }
 
   @Test
-  void aNeighbourThatHearsNobodySeldomMovesTheLead() {
+  void neighboursThatHearNobodySeldomMoveTheLead() {
     space.keepalives = true;
-    space.link("a", "b", ALWAYS, 64_000, 300, Noise.NONE).publish();
-    Island a = new Island(space, "a", 3, 1);
-    var _ = new Island(space, "b");
-    space.direction("a", "b").down = true;
-    a.write("b", Channel.DELTA, 1, 100);
+    space.islands("c", "d");
+    List<String> sites = List.of("b", "c", "d");
+    sites.forEach(site -> space.link("a", site, ALWAYS, 64_000, 300, Noise.NONE));
+    Island a = new Island(space.publish(), "a", 3, 1);
+    for (String site : sites) {
+      var _ = new Island(space, site);
+      space.direction("a", site).down = true;
+      a.write(site, Channel.DELTA, 1, 100);
+    }
     space.run(HOUR);
 
     assertThat(a.leadsPassed).isBetween(1, 3);
