@@ -733,6 +733,7 @@ public final class Link {
     long now = node.clock().now();
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
+    hearsay.mentionAgain();
     for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
       lastTidied =
           Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
