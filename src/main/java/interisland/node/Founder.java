@@ -82,7 +82,7 @@ public final class Founder {
         FoundingNote.write(config, disk, genesis.epoch());
       }
       genesis.found(disk, Curves.REAL, List.of());
-      Founding.assign(disk, config.node());
+      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()));
       NewSiteMark.useUp(config);
       SettingsFile.formed(config);
     }
@@ -118,7 +118,7 @@ public final class Founder {
                   } else {
                     Founding.foundLike(disk, first);
                   }
-                  Founding.assign(disk, config.node());
+                  Founding.assign(disk, config.gateway().orElseThrow().member(config.node()));
                 }
                 SettingsFile.formed(config);
               }

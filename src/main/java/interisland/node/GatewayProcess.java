@@ -31,10 +31,8 @@ import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
 import interisland.serve.dns.DnsServer;
-import interisland.serve.http.ApiServer;
 import interisland.serve.http.StatusRoutes;
 import java.io.IOException;
-import java.nio.channels.ServerSocketChannel;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.time.Clock;
@@ -77,11 +75,7 @@ public final class GatewayProcess {
     wire.capSpare(config.spareShare());
     Loop linkLoop = urgentLoop("link");
     var tcp = new TcpConvergenceLayer(wire, config.party().number(), linkLoop, alarms);
-    Member self =
-        own.members().stream()
-            .filter(member -> member.name().equals(config.node()))
-            .findFirst()
-            .orElseThrow();
+    Member self = own.member(config.node());
     RocksDisk disk = Founder.disk(config);
     StartReserve reserve = new StartReserve(disk);
     reserve.releaseIfShort();
@@ -144,8 +138,8 @@ public final class GatewayProcess {
     tcp.use(config.tcp().neighbours());
     trimHeap(gateway.island().state());
     HealthWatch health = new HealthWatch(gateway);
-    // Whoever has had a DNS reply may call the HTTP port next, so that opens first.
-    ServerSocketChannel httpSocket = ApiServer.listen(own.http());
+    // Whoever has had a DNS reply may call the other ports next, so those open first.
+    TlsPorts.Sockets sockets = TlsPorts.Sockets.listen(own);
     DnsServer dns =
         DnsServer.start(
             own.dns(), own.workers(), own.xdpInterface(), gateway.answerer(), fencePort);
@@ -154,7 +148,7 @@ public final class GatewayProcess {
     var _ =
         gateway.cluster().joined().thenRunAsync(settings::start, gateway.island().state().loop());
     try (dns;
-        var tlsPorts = new TlsPorts(gateway, own, fencePort, httpSocket, health)) {
+        var tlsPorts = new TlsPorts(gateway, own, fencePort, sockets, health)) {
       LOG.info(
           "{} of {} serves DNS on {} and HTTP on {}",
           config.node(),
@@ -185,6 +179,7 @@ public final class GatewayProcess {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
+        dns.poll();
         linkLoop.execute(neighbours::poll);
         health.poll();
       }

@@ -5,8 +5,10 @@ import interisland.base.udp.Allocation;
 import interisland.cluster.folder.DataFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,26 +44,40 @@ final class StartReserve {
 
   /** Call it before the gateway opens its folder. */
   void releaseIfShort() throws IOException {
-    if (disk.freeBytes() < file.toFile().length()) {
+    if (Files.exists(file) && disk.freeBytes() < Math.max(file.toFile().length(), needed())) {
       LOG.warn("the disk is full, so the gateway starts on its reserve");
       Files.delete(file);
     }
   }
 
-  /** Call it about once a second. The reserve only grows. */
+  /** Call it about once a second. */
   void poll() {
     if (polls++ % POLLS_A_LOOK != 0) {
       return;
     }
     try {
-      // A store's recent writes are copied, and then written again as a table.
-      long wanted = MARGIN_BYTES + 2 * data.recentBytes();
-      long lacking = wanted - file.toFile().length();
-      if (lacking > 0 && disk.freeBytes() - lacking > SPARE_BYTES) {
+      long needed = needed();
+      long held = file.toFile().length();
+      long wanted = Math.min(needed, held + disk.freeBytes() - SPARE_BYTES);
+      if (wanted > held) {
         Allocation.grow(file, wanted + STEP_BYTES);
+      } else if (held > needed + SPARE_BYTES) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.truncate(needed + STEP_BYTES);
+        }
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.debug("cannot reserve room for the next start", e);
+    }
+  }
+
+  /** What a start would need now, or what is held if the folder cannot be listed. */
+  private long needed() {
+    try {
+      // A store's recent writes are copied, and then written again as a table.
+      return MARGIN_BYTES + 2 * data.recentBytes() + data.recentValueBytes();
+    } catch (UncheckedIOException _) {
+      return file.toFile().length();
     }
   }
 }

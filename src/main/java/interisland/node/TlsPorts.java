@@ -8,7 +8,9 @@ import interisland.node.gateway.Gateway;
 import interisland.serve.dns.DnsTlsServer;
 import interisland.serve.http.ApiServer;
 import interisland.serve.http.ServerTls;
+import interisland.serve.http.TrialHandshake;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -16,34 +18,46 @@ import org.jspecify.annotations.Nullable;
 
 /** The ports that share a gateway's certificate, if it has one: HTTP, and DNS over TLS. */
 public final class TlsPorts implements AutoCloseable {
+  /** The open ports, on which clients wait until they are served. */
+  record Sockets(ServerSocketChannel http, @Nullable ServerSocket dns) {
+    static Sockets listen(GatewayConfig config) throws IOException {
+      return new Sockets(
+          ApiServer.listen(config.http()),
+          config.dnsTls().isEmpty() ? null : DnsTlsServer.listen(config.dnsTls().get()));
+    }
+  }
+
   private final ApiServer http;
   private final @Nullable DnsTlsServer dns;
   private final boolean hasCertificate;
 
-  /** Starts to serve. */
+  /** Starts to serve. It tries no handshake, as it has no earlier certificate to fall back on. */
   TlsPorts(
       Gateway gateway,
       GatewayConfig config,
       FencePort fencePort,
-      ServerSocketChannel httpSocket,
+      Sockets sockets,
       HealthWatch health)
       throws IOException, InterruptedException {
-    Optional<SSLContext> tls = certificate(config);
+    Optional<SSLContext> tls = read(config);
     hasCertificate = tls.isPresent();
+    ServerSocket dnsSocket = sockets.dns();
     dns =
-        config.dnsTls().isEmpty()
+        dnsSocket == null
             ? null
             : new DnsTlsServer(
-                config.dnsTls().get(),
-                config.workers(),
-                gateway.answerer(),
-                fencePort,
-                tls.orElseThrow());
-    http = Api.serve(gateway, config, httpSocket, tls, health);
+                dnsSocket, config.workers(), gateway.answerer(), fencePort, tls.orElseThrow());
+    http = Api.serve(gateway, config, sockets.http(), tls, health);
   }
 
-  /** Reads the certificate and key that a config names, or throws a refusal. */
+  /** Reads the certificate and key that a config names and tries them, or throws a refusal. */
   public static Optional<SSLContext> certificate(GatewayConfig config) {
+    Optional<SSLContext> context = read(config);
+    context.ifPresent(TrialHandshake::require);
+    return context;
+  }
+
+  private static Optional<SSLContext> read(GatewayConfig config) {
     GatewayConfig.Tls files = config.httpTls().orElse(null);
     try {
       return files == null

@@ -64,6 +64,12 @@ final class SealedSite {
       makeCertificate();
       append("earth-1.toml", "\n[http_tls]\ncertificate = 'cert.pem'\nkey = 'key.pem'\n");
     }
+    launch();
+    eventually(() -> assertThat(call(NODE, "", "GET", "/healthz").status()).isEqualTo(200));
+  }
+
+  /** Starts the gateway with its config as it is, and does not wait for it. */
+  void launch() throws IOException {
     List<String> command = new ArrayList<>(inside());
     command.addAll(
         List.of(
@@ -77,7 +83,6 @@ final class SealedSite {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.resolve("log").toFile()))
             .start();
-    eventually(() -> assertThat(call(NODE, "", "GET", "/healthz").status()).isEqualTo(200));
   }
 
   /** Writes a new key and its certificate, over any that are there. */

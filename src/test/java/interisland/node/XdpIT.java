@@ -211,6 +211,30 @@ class XdpIT {
         .contains("no interface near");
   }
 
+  /** A card may have taken the tag out of a frame from a VLAN, which then looks like this one. */
+  @Test
+  void aSourceThatTheHostReachesByAnotherInterfaceIsLeftToTheStack() {
+    script(
+        server,
+        """
+     ip link add other type veth peer beyond
+     ip link set other up
+     ip link set beyond up
+     ip route add 198.51.100.0/29 dev other
+     ip route add 2001:db8::/125 dev other
+     """);
+    try {
+      eventually(
+          () -> assertThat(dig(IPV4, "+timeout=1", "-b", "198.51.100.7", "a.earth").in()).isOne());
+      eventually(
+          () -> assertThat(dig(IPV6, "+timeout=1", "-b", "2001:db8::7", "a.earth").in()).isOne());
+      assertPath(dig(IPV4, "a.earth", "TXT"), "\"any\"", 0, 0);
+    } finally {
+      script(server, "ip link delete other");
+    }
+    eventually(this::strangersAreRefused);
+  }
+
   private void killAndAwaitNoFilter() throws InterruptedException {
     kill();
     eventually(() -> assertThat(script(server, "ip link show near")).doesNotContain("xdp"));

@@ -2,7 +2,6 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.DataFolder;
@@ -226,7 +225,6 @@ class NewAddressesTest {
 
   /** The copy is given up before its refill ends, and the operator does what the alarm says. */
   @Test
-  @KnownBug("abandoned-refill-holds-the-seat")
   void aGatewayCanBeReplacedAtItsFirstAddressAfterAMoveThatFailed() {
     start(3);
     Machine moved = machines.getLast();
@@ -248,9 +246,7 @@ class NewAddressesTest {
     world.run(3000);
     var _ = machines.getFirst().gateway().cluster().replace(moved.member.name(), moved.member);
 
-    assertThat(world.runUntil(moved::serves, 120_000))
-        .as("abandoned-refill-holds-the-seat")
-        .isTrue();
+    assertThat(world.runUntil(moved::serves, 120_000)).isTrue();
   }
 
   private void editConfigs() {

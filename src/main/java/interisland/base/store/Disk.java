@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ public interface Disk {
    */
   static boolean isTable(String file) {
     return file.endsWith(".sst") || file.endsWith(".blob");
+  }
+
+  /** Whether a store keeps its filed values, such as the zones' history, in this file. */
+  static boolean isValueFile(Path file) {
+    return ValueFiles.isOne(file);
   }
 
   Path root();
@@ -50,6 +56,18 @@ public interface Disk {
    */
   default Store gatherRemains(Path folder, byte[] from, Path working, Consumer<byte[]> afterGap) {
     return open(folder);
+  }
+
+  /**
+   * Copies a store from {@link #open} whose write-ahead files are damaged, without the writes that
+   * are lost.
+   *
+   * @param outdates whether the writing of a key shows that all writes lost before it can be spared
+   * @return whether some synced writes were lost, and all those can be spared. Otherwise the copy
+   *     is of no use.
+   */
+  default boolean copyPastDamage(Path folder, Predicate<byte[]> outdates, Store target) {
+    return false;
   }
 
   long freeBytes();

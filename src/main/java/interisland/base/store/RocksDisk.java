@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -89,6 +90,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public Store open(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
     return RocksStore.durable(Folders.create(folder));
+  }
+
+  @Override
+  public boolean copyPastDamage(Path folder, Predicate<byte[]> outdates, Store target) {
+    RocksSettings.loadLibrary(root.resolve("native"));
+    return RocksBridge.copy(folder, outdates, target);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package interisland.base.store;
 
-import interisland.base.codec.ByteReader;
-import interisland.base.codec.MalformedException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,19 +40,10 @@ final class RocksRemains {
     }
   }
 
-  private void redo(byte[] batch) {
-    ByteReader in = new ByteReader(batch);
-    long first = Long.reverseBytes(in.u64());
-    inGap |= nextWrite != 0 && first != nextWrite;
-    nextWrite = first + Integer.reverseBytes(in.u32());
-    while (in.remaining() > 0) {
-      switch (in.u8()) {
-        case NotedWrites.PUT -> put(in.sized(), in.sized());
-        case NotedWrites.DELETE -> target.delete(in.sized());
-        case NotedWrites.DELETE_RANGE -> target.deleteRange(in.sized(), in.sized());
-        default -> throw new MalformedException("an unknown kind of write in a write-ahead file");
-      }
-    }
+  private void redo(WrittenBatch batch) {
+    inGap |= nextWrite != 0 && batch.first() != nextWrite;
+    nextWrite = batch.end();
+    batch.redo(target, this::put);
   }
 
   private void put(byte[] key, byte[] value) {
@@ -105,7 +94,7 @@ final class RocksRemains {
     inGap = true;
   }
 
-  private static List<Path> numbered(Path folder, String kind) {
+  static List<Path> numbered(Path folder, String kind) {
     return Folders.list(folder).stream()
         .filter(file -> String.valueOf(file.getFileName()).matches("\\d+\\." + kind))
         .sorted(Comparator.comparingInt(file -> file.toString().length()))

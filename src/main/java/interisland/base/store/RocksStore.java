@@ -111,7 +111,7 @@ final class RocksStore implements Store {
         return false;
       }
       try (RocksStore trial = readOnly(folder, RocksSettings.durable(true))) {
-        long found = trial.database.getLatestSequenceNumber();
+        long found = trial.writeCount();
         if (found < synced) {
           throw new IOException("only %d of %d synced writes can be read".formatted(found, synced));
         }
@@ -120,6 +120,11 @@ final class RocksStore implements Store {
     } catch (IOException e) {
       throw new UncheckedIOException(folder + ": " + e.getMessage(), e);
     }
+  }
+
+  /** The number of the last write that RocksDB has. */
+  long writeCount() {
+    return database.getLatestSequenceNumber();
   }
 
   @Override

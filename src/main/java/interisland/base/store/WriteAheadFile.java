@@ -30,17 +30,17 @@ final class WriteAheadFile {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadFile.class);
 
-  private final Consumer<byte[]> batches;
+  private final Consumer<WrittenBatch> batches;
   private final Runnable gap;
   private @Nullable ByteWriter batch;
 
-  private WriteAheadFile(Consumer<byte[]> batches, Runnable gap) {
+  private WriteAheadFile(Consumer<WrittenBatch> batches, Runnable gap) {
     this.batches = batches;
     this.gap = gap;
   }
 
   /** Gives the batches in order, and tells of each place where some may be lost. */
-  static void read(Path file, Consumer<byte[]> batches, Runnable gap) {
+  static void read(Path file, Consumer<WrittenBatch> batches, Runnable gap) {
     WriteAheadFile reader = new WriteAheadFile(batches, gap);
     try (FileChannel in = FileChannel.open(file)) {
       for (long start = 0; start < in.size(); start += BLOCK_BYTES) {
@@ -59,7 +59,7 @@ final class WriteAheadFile {
     }
   }
 
-  /** Damage costs the rest of its block, since no length after it can be trusted. */
+  /** A damaged length costs the rest of its block, since no checksum holds after it. */
   private void take(ByteBuffer block) {
     while (block.remaining() >= HEADER_BYTES) {
       int checksum = block.getInt();
@@ -68,7 +68,8 @@ final class WriteAheadFile {
           || BlobFile.checksum(block.slice(block.position(), 1 + length)) != checksum) {
         batch = null;
         gap.run();
-        return;
+        block.position(Math.min(block.limit(), block.position() + 1 + length));
+        continue;
       }
       int kind = block.get();
       byte[] piece = new byte[length];
@@ -79,7 +80,7 @@ final class WriteAheadFile {
       if (batch != null) {
         batch.raw(piece);
         if (kind == WHOLE || kind == LAST) {
-          batches.accept(batch.toBytes());
+          batches.accept(new WrittenBatch(batch.toBytes()));
           batch = null;
         }
       }

@@ -19,6 +19,7 @@ final class Bpf {
   private static final int MAP_UPDATE_ELEM = 2;
   private static final int PROG_LOAD = 5;
   private static final int LINK_CREATE = 28;
+  private static final int LINK_UPDATE = 29;
 
   private static final int MAP_TYPE_XSKMAP = 17;
   private static final int PROG_TYPE_XDP = 6;
@@ -55,6 +56,11 @@ final class Bpf {
   /** The program stays attached until the descriptor is closed, as it is when a process dies. */
   static int attach(int program, int interfaceIndex) throws IOException {
     return call(LINK_CREATE, pair(program, interfaceIndex), ATTACH_XDP);
+  }
+
+  /** Gives a link from {@link #attach} another program, with no gap. */
+  static void replace(int link, int program) throws IOException {
+    call(LINK_UPDATE, pair(link, program));
   }
 
   private static int call(int command, long... words) throws IOException {

@@ -16,6 +16,7 @@ public final class Intake {
   private final SharedPort port;
   private final XdpQueue[] queues;
   private final int place;
+  private final int sendingQueues;
   private final Poller poller;
   private final Clocks clocks = new Clocks();
 
@@ -32,6 +33,7 @@ public final class Intake {
     this.port = port;
     this.queues = xdp.queues.toArray(XdpQueue[]::new);
     this.place = place;
+    sendingQueues = xdp.sendingQueues;
     poller =
         new Poller(
             IntStream.concat(
@@ -75,8 +77,8 @@ public final class Intake {
 
   /** Sends a batch's replies, and empties it. */
   public void sendReplies(DatagramBatch batch) {
-    if (queues.length > 0) {
-      queues[place % queues.length].sendReplies(batch);
+    if (sendingQueues > 0) {
+      queues[place % sendingQueues].sendReplies(batch);
     }
     port.sendReplies(place, batch);
   }

@@ -24,6 +24,9 @@ import java.util.List;
  * station's own addresses and port. All else goes on to the kernel's stack as if there were no
  * filter: fragments, IP options, VLAN tags, traffic that the host routes, and every source that the
  * kernel might refuse or that needs a scope.
+ *
+ * <p>A card may take a frame's VLAN tag out before the program sees it. So a source that the host
+ * reaches by another interface is left to the stack too.
  */
 final class XdpFilter {
   /** A frame that is taken starts with the time of its arrival, in units of this many bits. */
@@ -59,7 +62,10 @@ final class XdpFilter {
   private final Label take = new Label();
   private final int port;
 
-  private XdpFilter(int port) {
+  private final List<HostRoute> routes;
+
+  private XdpFilter(List<HostRoute> routes, int port) {
+    this.routes = routes;
     this.port = port;
   }
 
@@ -69,8 +75,13 @@ final class XdpFilter {
    * @param station the interface's Ethernet address
    * @param addresses at least one
    */
-  static long[] of(byte[] station, List<InetAddress> addresses, int port, int socketMap) {
-    XdpFilter filter = new XdpFilter(port);
+  static long[] of(
+      byte[] station,
+      List<InetAddress> addresses,
+      List<HostRoute> routes,
+      int port,
+      int socketMap) {
+    XdpFilter filter = new XdpFilter(routes, port);
     filter.ethernet(station);
     filter.ipv4(addresses.stream().filter(Inet4Address.class::isInstance).toList());
     filter.ipv6(addresses.stream().filter(Inet6Address.class::isInstance).toList());
@@ -131,8 +142,33 @@ final class XdpFilter {
 
   private void takeIfFor(List<InetAddress> addresses, int source, int destination) {
     jumpIfAmong(source, addresses, pass);
-    jumpIfAmong(destination, addresses, take);
+    Label ours = new Label();
+    jumpIfAmong(destination, addresses, ours);
     code.jump(pass);
+    code.place(ours);
+    for (HostRoute route : routes) {
+      if (route.address().length == addresses.getFirst().getAddress().length) {
+        jumpIfWithin(source, route, route.own() ? take : pass);
+      }
+    }
+    code.jump(take);
+  }
+
+  /**
+   * It compares a byte even for a default route, since the kernel refuses code that no jump
+   * reaches.
+   */
+  private void jumpIfWithin(int offset, HostRoute route, Label target) {
+    Label next = new Label();
+    byte[] network = route.address();
+    for (int at = 0; at == 0 || at * Byte.SIZE < route.bits(); at++) {
+      int ignored = Math.max(0, (at + 1) * Byte.SIZE - route.bits());
+      code.load(BYTE, VALUE, FRAME, offset + at);
+      code.shiftRight(VALUE, ignored);
+      code.jumpIf(VALUE, UNEQUAL, Byte.toUnsignedInt(network[at]) >> ignored, next);
+    }
+    code.jump(target);
+    code.place(next);
   }
 
   /** The stamp replaces our own Ethernet address, so it is written only once the frame is ours. */

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a DNS port's plain queries from one network interface by AF_XDP, before the kernel's IP
@@ -35,10 +36,16 @@ public final class XdpPort implements AutoCloseable {
   private static final int REQUEST_DATA = 16;
   private static final int ETHTOOL_GCHANNELS = 0x3c;
   private static final int RX_COUNT = 5;
+  private static final int TX_COUNT = 6;
   private static final int COMBINED_COUNT = 8;
 
   final List<XdpQueue> queues = new ArrayList<>();
   private final List<Integer> descriptors = new ArrayList<>();
+
+  /** How many of the queues can also send. Linux loses in silence what is given to the others. */
+  int sendingQueues;
+
+  private @Nullable AttachedFilter filter;
 
   private XdpPort() {}
 
@@ -71,7 +78,8 @@ public final class XdpPort implements AutoCloseable {
     List<InetAddress> addresses = addresses(device, listening.getAddress());
     byte[] station = device.getHardwareAddress();
     int port = listening.getPort();
-    int count = countQueues(device);
+    int count = countQueues(device, RX_COUNT);
+    sendingQueues = Math.min(count, countQueues(device, TX_COUNT));
     int frames = Math.max(LEAST_WAITING_IN_A_QUEUE, Integer.highestOneBit(WAITING_QUERIES / count));
     for (int queue = 0; queue < count; queue++) {
       int socket = keep(Linux.call("socket", Linux.AF_XDP, Linux.SOCK_RAW_CLOEXEC, 0));
@@ -81,8 +89,19 @@ public final class XdpPort implements AutoCloseable {
       queues.getLast().bind(device.getIndex(), queue);
     }
     int map = keep(Bpf.socketMap(queues.stream().mapToInt(queue -> queue.descriptor).toArray()));
-    int program = keep(Bpf.load(XdpFilter.of(station, addresses, port, map)));
-    keep(Bpf.attach(program, device.getIndex()));
+    filter =
+        new AttachedFilter(device, routes -> XdpFilter.of(station, addresses, routes, port, map));
+    keep(filter.link);
+  }
+
+  /**
+   * Takes on any change of the host's routes. Call it about once a second, until the port is
+   * closed.
+   */
+  public void followRoutes() throws IOException {
+    if (filter != null) {
+      filter.followRoutes();
+    }
   }
 
   private int keep(int descriptor) {
@@ -120,7 +139,7 @@ public final class XdpPort implements AutoCloseable {
     return found;
   }
 
-  private static int countQueues(NetworkInterface device) throws IOException {
+  private static int countQueues(NetworkInterface device, int direction) throws IOException {
     int socket = Linux.call("socket", Linux.AF_INET, Linux.SOCK_DGRAM_CLOEXEC, 0);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment channels = arena.allocate(JAVA_INT, COMBINED_COUNT + 1);
@@ -129,7 +148,7 @@ public final class XdpPort implements AutoCloseable {
       request.setString(0, device.getName());
       request.set(JAVA_LONG, REQUEST_DATA, channels.address());
       Linux.call("ioctl", socket, SIOCETHTOOL, request.address());
-      return channels.getAtIndex(JAVA_INT, RX_COUNT)
+      return channels.getAtIndex(JAVA_INT, direction)
           + channels.getAtIndex(JAVA_INT, COMBINED_COUNT);
     } catch (IOException driverHasNoChannels) {
       return 1;

@@ -165,6 +165,7 @@ public final class Fence implements Views {
    */
   public void join(String founding) {
     enter(founding, register::join);
+    loop.execute(() -> List.of(reads, voterReads).forEach(Reads::step));
   }
 
   private synchronized void enter(String history, Runnable step) {
@@ -391,6 +392,8 @@ public final class Fence implements Views {
   }
 
   private void ping(FencePeer peer) {
-    network.send(peer.address(), wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0));
+    network.send(
+        peer.address(),
+        wire.write(FenceMessage.Kind.PROBE, beatChannel, beats, 0, register.folders.all()));
   }
 }

@@ -16,6 +16,7 @@ final class FencePeer {
 
   final Member member;
   final long id;
+  final long folderKey;
 
   /** The newest position that the peer has said it built. Written under the register's lock. */
   volatile long built;
@@ -33,6 +34,7 @@ final class FencePeer {
   FencePeer(Member member, Function<Member, String> addresses) {
     this.addresses = addresses;
     this.member = member;
+    this.folderKey = SenderFolders.keyOf(member);
     this.id = idOf(member.name());
   }
 

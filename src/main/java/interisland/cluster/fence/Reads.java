@@ -61,12 +61,17 @@ final class Reads {
 
   /** Any thread may call this. */
   CompletableFuture<Optional<View>> submit(long position, boolean prompt) {
-    if (!mayRead.getAsBoolean()) {
+    if (prompt ? !mayRead.getAsBoolean() : !mayWait()) {
       return CompletableFuture.failedFuture(noMajority());
     }
     Read read = new Read(position, prompt, loop.nanos(), new CompletableFuture<>());
     loop.execute(() -> add(read));
     return read.result();
+  }
+
+  /** A node that passes its lookups on is about to have a view, unless it has one by now. */
+  private boolean mayWait() {
+    return register.passesAll() || mayRead.getAsBoolean();
   }
 
   private void add(Read read) {
@@ -132,8 +137,12 @@ final class Reads {
    */
   void expire(boolean stranded) {
     long now = loop.nanos();
-    boolean cutOff = !mayRead.getAsBoolean();
-    early.removeIf(read -> (cutOff || now - read.since() > OFFER_NANOS) && refuse(read));
+    boolean cutOff = !mayWait();
+    boolean viewless = register.offer() == null;
+    long patience = viewless ? CATCH_UP_NANOS : OFFER_NANOS;
+    early.removeIf(
+        read ->
+            (cutOff || (viewless && stranded) || now - read.since() > patience) && refuse(read));
     if (register.leftBehind(now)) {
       begun.forEach(
           reads ->

@@ -312,8 +312,7 @@ final class Register {
       if (peer.id == message.sender()) {
         if (FencePeer.placeOf(peer.address()) == place
             && (!message.kind().namesFolder()
-                || folders.admits(
-                    peer.member, message.body(), peers.size() > MAX_PEERS_ALL_ASKED))) {
+                || folders.admits(peer, message.body(), peers.size() > MAX_PEERS_ALL_ASKED))) {
           return false;
         }
         named = true;

@@ -6,6 +6,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
 import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.log.Stamp;
 import java.io.IOException;
@@ -20,7 +21,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,14 +64,9 @@ public final class DataFolder {
     replacement =
         new Replacement(
             disk,
-            List.of(log, checkpoints, Stamp.folder(disk)),
-            List.of(
-                effects(),
-                SideJournal.mark(disk),
-                unchecked,
-                twins.folder(),
-                announced(),
-                Enrolment.folder(disk)));
+            List.of(log, checkpoints),
+            List.of(Stamp.folder(disk), Enrolment.folder(disk)),
+            List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
   }
 
   /** The folder of a node that is not running. */
@@ -114,6 +112,25 @@ public final class DataFolder {
         .filter(file -> file.toString().endsWith(".log"))
         .mapToLong(file -> file.toFile().length())
         .sum();
+  }
+
+  /**
+   * The size of the values filed since the newest checkpoint. A start files them again, while the
+   * effects still hold these.
+   */
+  public long recentValueBytes() {
+    List<Path> all = checkpoints();
+    return all.isEmpty()
+        ? 0
+        : Folders.list(scratch).stream()
+            .flatMap(store -> Folders.list(store).stream())
+            .filter(Disk::isValueFile)
+            .filter(
+                file ->
+                    !Files.exists(
+                        all.getLast().resolve(Checkpoint.STORE).resolve(file.getFileName())))
+            .mapToLong(file -> file.toFile().length())
+            .sum();
   }
 
   public void checkWritable() {
@@ -270,20 +287,50 @@ public final class DataFolder {
    */
   public Contents withLogRewritten(Contents old) {
     try (LogStore from = old.log()) {
-      Path copy = newScratch("log");
-      try {
-        try (Store to = disk.open(copy)) {
-          from.copyAfter(old.checkpoint().manifest().mark(), to);
-        }
-        Folders.move(copy, nextLog);
-        disk.sync(disk.root());
-      } finally {
-        Folders.delete(copy);
-      }
+      var _ =
+          writeNextLog(
+              to -> {
+                from.copyAfter(old.checkpoint().manifest().mark(), to);
+                return true;
+              });
     } catch (UncheckedIOException e) {
       LOG.warn("could not rewrite the log: {}", e.getMessage());
     }
     return open(old.checkpoint());
+  }
+
+  /** Has {@link LoneLog} mend the log, and says if it did. Otherwise the log stays as it is. */
+  public boolean mendLog() {
+    try {
+      Checkpoint newest = newestCheckpoint();
+      boolean mended =
+          newest.manifest().mark().voters().size() == 1
+              && writeNextLog(to -> LoneLog.copy(this, log, newest, to));
+      if (mended) {
+        LOG.warn("old entries of {} were damaged, and are left behind", log);
+      }
+      return mended;
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private boolean writeNextLog(Predicate<Store> writer) {
+    Path copy = newScratch("log");
+    try {
+      try (Store to = disk.open(copy)) {
+        if (!writer.test(to)) {
+          return false;
+        }
+      }
+      Folders.move(copy, nextLog);
+      disk.sync(disk.root());
+      return true;
+    } finally {
+      Folders.delete(copy);
+    }
   }
 
   private void takeNextLog() {
@@ -415,7 +462,7 @@ public final class DataFolder {
 
   /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
   public Checkpoint begin(Checkpoint sealed) {
-    Checkpoint first = replace(sealed, FOUNDING_STAMP, false, _ -> {});
+    Checkpoint first = replace(sealed, FOUNDING_STAMP, null, _ -> {});
     twins.scrub(first);
     return first;
   }
@@ -426,12 +473,13 @@ public final class DataFolder {
    *
    * @param knowledge writes into the new log what must outlast the old one
    */
-  public void refill(Checkpoint sealed, long nonce, Consumer<LogStore> knowledge) {
-    var _ = replace(sealed, nonce, true, knowledge);
+  public void refill(Checkpoint sealed, long nonce, Member self, Consumer<LogStore> knowledge) {
+    var _ = replace(sealed, nonce, self, knowledge);
   }
 
   private Checkpoint replace(
-      Checkpoint sealed, long nonce, boolean refill, Consumer<LogStore> knowledge) {
+      Checkpoint sealed, long nonce, @Nullable Member refilled, Consumer<LogStore> knowledge) {
+    boolean refill = refilled != null;
     takeNextLog();
     Path draft = newScratch("next");
     Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
@@ -440,6 +488,10 @@ public final class DataFolder {
       knowledge.accept(fresh);
       fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
       fresh.sync();
+    }
+    Folders.create(Replacement.within(draft, Enrolment.folder(disk)));
+    if (refilled != null) {
+      Enrolment.record(disk, draft, refilled);
     }
     if (isEmpty()) {
       FormatMark.ensure(disk);
@@ -458,7 +510,8 @@ public final class DataFolder {
   /** Sets aside what the folder holds, and leaves it empty. */
   public void clear() {
     Path draft = newScratch("next");
-    List.of(log, checkpoints).forEach(part -> Folders.create(Replacement.within(draft, part)));
+    List.of(log, checkpoints, Enrolment.folder(disk))
+        .forEach(part -> Folders.create(Replacement.within(draft, part)));
     replacement.keepOld(draft, false);
     replacement.commit(draft);
   }

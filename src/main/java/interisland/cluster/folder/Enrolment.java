@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The member as which a data folder has run, so that it stays that member at a new address. It is
+ * The member for which a data folder was made, so that it stays that member at a new address. It is
  * the path {@code member/NAME/ADDRESS}, which has no contents to damage.
  */
 public final class Enrolment {
@@ -17,22 +17,28 @@ public final class Enrolment {
     return disk.root().resolve("member");
   }
 
-  /** The member of this name as which the folder has run, or else the one in the config. */
+  /** The member of this name for which the folder was made, or else the one in the config. */
   public static Member of(Disk disk, Member configured) {
-    return Folders.list(folder(disk).resolve(configured.name())).stream()
+    return Folders.list(Replacement.current(disk, folder(disk)).resolve(configured.name())).stream()
         .map(address -> new Member(configured.name(), String.valueOf(address.getFileName())))
         .findFirst()
         .orElse(configured);
   }
 
   public static void record(Disk disk, Member self) {
-    Path name = folder(disk).resolve(self.name());
+    record(disk, disk.root(), self);
+  }
+
+  /** The same in a data folder's draft. */
+  static void record(Disk disk, Path root, Member self) {
+    Path folder = Replacement.within(root, folder(disk));
+    Path name = folder.resolve(self.name());
     if (!Files.exists(name.resolve(self.address()))) {
-      Folders.delete(folder(disk));
+      Folders.delete(folder);
       Folders.create(name.resolve(self.address()));
       disk.sync(name);
-      disk.sync(folder(disk));
-      disk.sync(disk.root());
+      disk.sync(folder);
+      disk.sync(root);
     }
   }
 }

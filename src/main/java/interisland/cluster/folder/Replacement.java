@@ -3,10 +3,10 @@ package interisland.cluster.folder;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.cluster.log.SideJournal;
-import interisland.cluster.log.Stamp;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Gives a data folder new contents, all at once. They are made in scratch, and count from the
@@ -16,6 +16,7 @@ import java.util.List;
  * next refill, since the peers had all that was in them.
  */
 final class Replacement {
+  private static final String NEXT = "next";
   private static final String ASIDE = "set-aside";
   private static final String REFILLED = "refilled";
 
@@ -23,25 +24,34 @@ final class Replacement {
   private final Path next;
   private final Path aside;
   private final List<Path> parts;
+  private final List<Path> labels;
   private final List<Path> outdated;
 
   /**
    * Describes one data folder.
    *
    * @param parts the entries that are replaced
+   * @param labels those that are replaced too, but never set aside
    * @param outdated those that only describe the old contents
    */
-  Replacement(Disk disk, List<Path> parts, List<Path> outdated) {
+  Replacement(Disk disk, List<Path> parts, List<Path> labels, List<Path> outdated) {
     this.disk = disk;
     this.parts = parts;
+    this.labels = labels;
     this.outdated = outdated;
-    next = disk.root().resolve("next");
+    next = disk.root().resolve(NEXT);
     aside = disk.root().resolve(ASIDE);
   }
 
   /** Where one of the data folder's parts lies in a draft. */
   static Path within(Path draft, Path part) {
     return draft.resolve(part.getFileName());
+  }
+
+  /** Where the part that counts lies, while a replacement may be unfinished. */
+  static Path current(Disk disk, Path part) {
+    Path coming = within(disk.root().resolve(NEXT), part);
+    return Files.exists(coming) ? coming : part;
   }
 
   /** Has the old contents set aside, unless it is never called. */
@@ -86,9 +96,9 @@ final class Replacement {
       Folders.move(within(next, aside), aside);
       disk.sync(disk.root());
     }
-    for (Path part : parts) {
+    for (Path part : Stream.concat(parts.stream(), labels.stream()).toList()) {
       if (Files.exists(within(next, part))) {
-        if (!Folders.list(part).isEmpty() && !part.equals(Stamp.folder(disk))) {
+        if (!Folders.list(part).isEmpty() && parts.contains(part)) {
           Folders.move(part, within(Folders.create(aside), part));
           disk.sync(aside);
         }

@@ -95,6 +95,15 @@ public final class LogStore implements AutoCloseable {
     orderedSkips = storedSkips();
   }
 
+  /**
+   * As {@link #load}, for a log from which the checkpoint was made, and which may have lost any
+   * entry up to that.
+   */
+  public void follow(Mark checkpoint) {
+    setBase(checkpoint.position(), checkpoint.term());
+    load(checkpoint);
+  }
+
   /** As {@link #orderedSkips}, of a log that was not loaded. */
   public List<Long> storedSkips() {
     return positions(SKIP);
@@ -340,12 +349,12 @@ public final class LogStore implements AutoCloseable {
   public void remember(Member peer, Whereabouts whereabouts) {
     promise(
         memberKey(WHEREABOUTS, peer),
-        new ByteWriter().text(whereabouts.address()).u8(whereabouts.refilling() ? 1 : 0));
+        new ByteWriter().text(whereabouts.address()).u8(whereabouts.seat().code));
   }
 
   /** The whereabouts of each peer that has ever moved or been refilled. */
   public Map<Member, Whereabouts> whereabouts() {
-    return byMember(WHEREABOUTS, in -> new Whereabouts(in.text(), in.u8() != 0));
+    return byMember(WHEREABOUTS, in -> new Whereabouts(in.text(), Whereabouts.Seat.of(in.u8())));
   }
 
   private <T> Map<Member, T> byMember(int table, Function<ByteReader, T> reader) {
@@ -440,6 +449,11 @@ public final class LogStore implements AutoCloseable {
 
   public static byte[] entryKey(long position) {
     return new ByteWriter().u8(ENTRY).u64(position).toBytes();
+  }
+
+  /** Whether a key is that of an entry at or before a position. */
+  public static boolean isEntryThrough(byte[] key, long position) {
+    return key[0] == ENTRY && positionOf(key) <= position;
   }
 
   public static long positionOf(byte[] entryKey) {

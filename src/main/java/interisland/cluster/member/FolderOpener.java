@@ -29,6 +29,9 @@ final class FolderOpener {
     }
   }
 
+  /** The node must be refilled, unless a later reading goes better. */
+  record Damaged(String why) implements Outcome {}
+
   private final Member self;
   private final DataFolder data;
   private final Peers peers;
@@ -67,9 +70,9 @@ final class FolderOpener {
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException e) {
-      return data.mendCheckpoint() || data.dropDamagedCheckpoint()
+      return data.mendCheckpoint() || data.dropDamagedCheckpoint() || data.mendLog()
           ? open(afterFailure, hasRoom)
-          : new Untrusted("is damaged (" + e.getMessage() + ")");
+          : new Damaged("is damaged (" + e.getMessage() + ")");
     }
     return judge(contents);
   }

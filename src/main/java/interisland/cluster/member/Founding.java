@@ -11,6 +11,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.Enrolment;
 import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
@@ -151,13 +152,17 @@ public final class Founding {
     return !DataFolder.ofStopped(disk).isEmpty();
   }
 
-  /** Records which member owns a new folder, so that no other member starts on a copy of it. */
-  public static void assign(Disk disk, String member) {
+  /**
+   * Records which member owns a new folder. It stays that member at any address, and no other
+   * starts on a copy of it.
+   */
+  public static void assign(Disk disk, Member member) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = data.open(data.newestCheckpoint()).log()) {
-      log.setOwner(member);
+      log.setOwner(member.name());
       log.sync();
     }
+    Enrolment.record(disk, member);
   }
 
   /** Says that a founding is about to begin. */

@@ -68,6 +68,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   private static final int REGREET_MS = 125;
   private static final int RETRY_TICKS = 4;
+  private static final int MAX_REREAD_TICKS = 120;
 
   /**
    * How long a diverged member waits before it leaves the log. This is over twice {@link
@@ -122,6 +123,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private long ticks;
   private long retryTick;
   private long leaveTick;
+
+  /** When to read again a folder that seemed damaged, since a failed read may pass. */
+  private long rereadTick = Long.MAX_VALUE;
+
+  private int rereadPause = RETRY_TICKS;
 
   /** The peers' objections to a folder that was vouched for. Null once the node has a leader. */
   private @Nullable Objections objections;
@@ -568,6 +574,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     space.measure();
     if (condition == Condition.STOPPED && ticks >= retryTick && mayStart()) {
       open();
+    } else if (ticks >= rereadTick && peers.claimedLeader() == null && !catchUp.isFetching()) {
+      rereadPause = Math.min(2 * rereadPause, MAX_REREAD_TICKS);
+      stop(Condition.STOPPED);
+      open();
     }
     if (objections != null) {
       objections.look(environment.raft().nanos());
@@ -668,6 +678,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     switch (opener.open(retryTick > 0, !standing.ownDiskNearlyFull())) {
       case FolderOpener.Trusted(LogStore opened, Checkpoint checkpoint) -> run(opened, checkpoint);
       case FolderOpener.Untrusted(NodeAlarm alarm, String why) -> awaitCheckpoint(alarm, why);
+      case FolderOpener.Damaged(String why) -> {
+        awaitCheckpoint(why);
+        rereadTick = ticks + rereadPause;
+      }
     }
   }
 
@@ -690,6 +704,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     comparer.reset(checkpoints.position());
     applier.load(opened, checkpoint, checkpoints.pin(checkpoint));
     condition = Condition.RUNNING;
+    rereadPause = RETRY_TICKS;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
     objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
@@ -705,6 +720,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   private void stop(Condition next) {
     condition = next;
+    rereadTick = Long.MAX_VALUE;
     leadsFrom = Long.MAX_VALUE;
     leader = null;
     objections = null;
@@ -756,7 +772,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private void install(Checkpoint copy, PeerMessage.Fetch request) {
     if (request.fresh() && condition == Condition.RECOVERING) {
       provenance.copying();
-      data.refill(copy, request.transfer(), peers::passOn);
+      data.refill(copy, request.transfer(), self, peers::passOn);
       damagedBefore = false;
     } else if (!request.fresh()
         && raft != null

@@ -225,7 +225,9 @@ public final class Peers {
       return null;
     }
     Seats.Claim claim =
-        isNew ? seats.claim(sender, envelope.address(), envelope.incarnation()) : Seats.Claim.TAKEN;
+        isNew
+            ? seats.claim(sender, envelope.address(), envelope.incarnation(), wantsRefill(envelope))
+            : Seats.Claim.TAKEN;
     if (claim != Seats.Claim.TAKEN) {
       peer.strayNanos = peer.heardNanos;
       if (peer.hello != null) {
@@ -240,7 +242,7 @@ public final class Peers {
               claim == Seats.Claim.NOT_CONFIGURED
                   ? "it speaks from %s; if it has moved there, say so under [members] in the config of %s"
                       .formatted(envelope.address(), self.name())
-                  : "it speaks from %s, but a machine at %s may have been refilled in its place; stop one, empty the other's data folder, and use `member replace`"
+                  : "it speaks from %s, but a machine at %s may have been refilled in its place; stop one, and empty the other's data folder. If it then raises not-a-member, use `member replace`"
                       .formatted(envelope.address(), addresses.of(sender)));
       return null;
     }
@@ -281,6 +283,16 @@ public final class Peers {
       }
     }
     return message;
+  }
+
+  private static boolean wantsRefill(PeerEnvelope envelope) {
+    PeerMessage message =
+        envelope.message() instanceof PeerMessage.Introduction introduction
+            ? introduction.hello()
+            : envelope.message();
+    return message instanceof Hello hello
+        && hello.condition() == Condition.RECOVERING
+        && envelope.incarnation().equals(Incarnation.NONE);
   }
 
   /** Whether the sender's folder is known to follow the last that spoke in its name. */

@@ -5,6 +5,7 @@ import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Whereabouts;
+import interisland.cluster.log.Whereabouts.Seat;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A second trusted folder for a member comes only from a refill, which needs the consent of a
  * majority of the voters. A node that has consented follows that member to no other address until
- * it has heard the new folder's name, and after that it recognizes the old one. The raft loop owns
- * it.
+ * it has heard the new folder's name, and after that it recognizes the old one. The exception is a
+ * machine that itself asks to be refilled, since the first may have been given up. The raft loop
+ * owns it.
  */
 final class Seats {
   /** What becomes of a message from some address. */
@@ -56,16 +58,27 @@ final class Seats {
     known.forEach(other::remember);
   }
 
-  /** Judges a peer's claim to be at an address, and follows it there if that is safe. */
-  Claim claim(Member peer, String address, Incarnation folder) {
+  /**
+   * Judges a peer's claim to be at an address, and follows it there if that is safe.
+   *
+   * @param wantsRefill whether it says that it has no folder to come back to. One that is only
+   *     stopped names no folder either.
+   */
+  Claim claim(Member peer, String address, Incarnation folder, boolean wantsRefill) {
     if (!addresses.allows(peer, address)) {
       return Claim.NOT_CONFIGURED;
     }
     if (!address.equals(addresses.of(peer))) {
-      if (isRefilling(peer) || isOutdated(peer, folder)) {
+      if ((isRefilling(peer) && !wantsRefill) || isOutdated(peer, folder)) {
         return Claim.SUPERSEDED;
       }
-      note(peer, new Whereabouts(address, false));
+      note(peer, new Whereabouts(address, isRefilling(peer) ? Seat.TAKEN_OVER : Seat.SETTLED));
+    } else if (seatOf(peer) == Seat.TAKEN_OVER && log != null && !folder.equals(Incarnation.NONE)) {
+      // The other machine's copy would lack whatever an earlier folder went on to acknowledge.
+      if (folder.origin() <= log.incarnationOf(peer).origin()) {
+        return Claim.SUPERSEDED;
+      }
+      note(peer, new Whereabouts(address, Seat.REFILLING));
     }
     return Claim.TAKEN;
   }
@@ -73,7 +86,7 @@ final class Seats {
   /** Agrees to a refill of the machine that speaks as a peer now. Without a log it cannot. */
   boolean consent(Member peer) {
     if (log != null && !isRefilling(peer)) {
-      note(peer, new Whereabouts(addresses.of(peer), true));
+      note(peer, new Whereabouts(addresses.of(peer), Seat.REFILLING));
     }
     return log != null;
   }
@@ -81,13 +94,17 @@ final class Seats {
   /** The log now remembers the folder for which a peer speaks. */
   void settled(Member peer) {
     if (isRefilling(peer)) {
-      note(peer, new Whereabouts(addresses.of(peer), false));
+      note(peer, new Whereabouts(addresses.of(peer), Seat.SETTLED));
     }
   }
 
   private boolean isRefilling(Member peer) {
+    return seatOf(peer) != Seat.SETTLED;
+  }
+
+  private Seat seatOf(Member peer) {
     Whereabouts whereabouts = known.get(peer);
-    return whereabouts != null && whereabouts.refilling();
+    return whereabouts == null ? Seat.SETTLED : whereabouts.seat();
   }
 
   private boolean isOutdated(Member peer, Incarnation folder) {

@@ -9,6 +9,7 @@ import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.replication.feed.model.FeedCommand;
 import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +77,12 @@ public record GatewayConfig(
               return new Member(Labels.ofEntry(entry), entry.text());
             });
     Labels.among(top.key("node"), members.stream().map(Member::name).toList(), "in [members]");
-    Member self = members.stream().filter(m -> m.name().equals(node)).findFirst().orElseThrow();
+    Member self = named(members, node);
+    InetSocketAddress peer =
+        top.optional("peer").map(Section.Value::address).orElse(peerPort(self));
+    members.stream()
+        .filter(each -> !each.equals(self))
+        .forEach(other -> requireReach(top, peer, other));
     List<Network> networks =
         top.optional("lookup_networks")
             .map(value -> value.list(item -> item.parsed(Network::of)))
@@ -87,7 +93,7 @@ public record GatewayConfig(
         top.optional("dns_tls").map(value -> dnsTls(value, tls)),
         top.key("http").address(),
         tls,
-        top.optional("peer").map(Section.Value::address).orElse(peerPort(self)),
+        peer,
         members,
         ZoneSource.readAll(top),
         readReplicate(top).stream().map(ZonePattern::of).toList(),
@@ -102,6 +108,33 @@ public record GatewayConfig(
             .orElse(Duration.ZERO),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
+  }
+
+  /** The entry of a name that is under {@code [members]}. */
+  public Member member(String name) {
+    return named(members, name);
+  }
+
+  private static Member named(List<Member> members, String name) {
+    return members.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  /**
+   * The read fence sends from the peer address, and only the wildcard {@code ::} has both families.
+   */
+  private static void requireReach(Section top, InetSocketAddress peer, Member other) {
+    InetAddress own = peer.getAddress();
+    InetAddress theirs = Addresses.parseMember(other.address()).getAddress();
+    boolean ipv6 = own instanceof Inet6Address;
+    if (theirs != null
+        && (theirs instanceof Inet6Address) != ipv6
+        && !(ipv6 && own.isAnyLocalAddress())) {
+      throw top.key("members")
+          .fault(
+              "%s at %s cannot be reached from %s. To mix IPv4 and IPv6, first give every gateway peer = \"[::]:%d\" with its own port, and restart it"
+                  .formatted(
+                      other.name(), other.address(), Addresses.format(peer), peer.getPort()));
+    }
   }
 
   /** Why the other members may refuse this gateway's certificate. */

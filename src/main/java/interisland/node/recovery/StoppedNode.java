@@ -148,10 +148,7 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   private Member self() {
-    return members.stream()
-        .filter(each -> each.name().equals(config.node()))
-        .findFirst()
-        .orElseThrow();
+    return config.gateway().orElseThrow().member(config.node());
   }
 
   private Renewal renew(
@@ -184,7 +181,7 @@ public final class StoppedNode implements AutoCloseable {
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL, replaced);
-    Founding.assign(disk, config.node());
+    Founding.assign(disk, self());
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);
     return new Renewal(later, outcome);

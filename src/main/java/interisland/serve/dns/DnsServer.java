@@ -4,13 +4,18 @@ import interisland.base.udp.SharedPort;
 import interisland.base.udp.XdpPort;
 import interisland.cluster.fence.FencePort;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** DNS over UDP and TCP on one port. */
 public final class DnsServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DnsServer.class);
+
   private final TcpListener listener;
   private final InetSocketAddress address;
   private final SharedPort udp;
@@ -58,7 +63,7 @@ public final class DnsServer implements AutoCloseable {
     // TCP goes first: it fails if another process has the port, which shared UDP sockets would not.
     DnsServer server =
         new DnsServer(
-            new TcpListener(address, workers, answerer, port, limits, null),
+            new TcpListener(TcpListener.listen(address), workers, answerer, port, limits, null),
             address.getAddress(),
             workers,
             answerer);
@@ -75,6 +80,15 @@ public final class DnsServer implements AutoCloseable {
       throw e;
     }
     return server;
+  }
+
+  /** Call it about once a second. */
+  public void poll() {
+    try {
+      xdp.followRoutes();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("AF_XDP cannot follow the host's routes: {}", e.getMessage());
+    }
   }
 
   public InetSocketAddress address() {

@@ -3,6 +3,7 @@ package interisland.serve.dns;
 import interisland.cluster.fence.FencePort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -15,7 +16,7 @@ public final class DnsTlsServer implements AutoCloseable {
 
   /** Starts to serve. */
   public DnsTlsServer(
-      InetSocketAddress address,
+      ServerSocket socket,
       int workers,
       RequestDispatcher dispatcher,
       FencePort port,
@@ -24,7 +25,12 @@ public final class DnsTlsServer implements AutoCloseable {
     context = first;
     listener =
         new TcpListener(
-            address, workers, dispatcher, port, TcpListener.Limits.DEFAULT, () -> context);
+            socket, workers, dispatcher, port, TcpListener.Limits.DEFAULT, () -> context);
+  }
+
+  /** Opens the port, on which connections wait until it is served. */
+  public static ServerSocket listen(InetSocketAddress address) throws IOException {
+    return TcpListener.listen(address);
   }
 
   /** Gives new connections another certificate. Any thread may call. */

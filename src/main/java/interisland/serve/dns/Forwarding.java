@@ -109,7 +109,7 @@ final class Forwarding {
       later =
           respondent.wasCostly()
               ? costly.answer(query, view, now, client, respondent)
-              : misses.answer(query, client, respondent);
+              : misses.answerPassed(query, client, respondent);
     }
     if (later == null) {
       passed.reply().accept(respondent.take());

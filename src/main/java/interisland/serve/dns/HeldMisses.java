@@ -73,9 +73,13 @@ public final class HeldMisses {
   }
 
   /** As {@link TicketIssuer#issue}. The caller may use the query again at once. */
+  CompletableFuture<Pending> issueAtOnce(Query query, InetAddress client) {
+    return issuer.issue(new Requester(client, null), query.name(), query.type(), false);
+  }
+
+  /** The same, but it may hold the miss. */
   CompletableFuture<Pending> issue(Query query, InetAddress client) {
-    CompletableFuture<Pending> issued =
-        issuer.issue(new Requester(client, null), query.name(), query.type(), false);
+    CompletableFuture<Pending> issued = issueAtOnce(query, client);
     Duration longest = wait;
     if (longest.isZero()) {
       return issued;

@@ -9,7 +9,6 @@ import interisland.zone.lookup.Query;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  * only a miss that needs the log costs more than a lookup. Any thread may call.
  */
 final class Misses {
+  /** Issues tickets. See {@link HeldMisses}. */
+  interface Desk {
+    CompletableFuture<TicketIssuer.Pending> issue(Query query, InetAddress client, boolean mayHold);
+  }
 
-  private final BiFunction<Query, InetAddress, CompletableFuture<TicketIssuer.Pending>> desk;
+  private final Desk desk;
   private final Views views;
   private final MissionClock clock;
   private final Loop loop;
@@ -27,12 +30,7 @@ final class Misses {
   private final WaitingMisses waiting = new WaitingMisses();
 
   /** The respondent is its own, for the replies that had to wait. */
-  Misses(
-      BiFunction<Query, InetAddress, CompletableFuture<TicketIssuer.Pending>> desk,
-      Views views,
-      MissionClock clock,
-      Loop loop,
-      QueryProcessor late) {
+  Misses(Desk desk, Views views, MissionClock clock, Loop loop, QueryProcessor late) {
     this.views = views;
     this.clock = clock;
     this.desk = desk;
@@ -45,6 +43,12 @@ final class Misses {
   @Nullable CompletableFuture<byte[]> answer(
       Query query, InetAddress client, QueryProcessor caller) {
     return refuses(query, Host.of(client), caller) ? null : admit(query, client, caller);
+  }
+
+  /** As {@link #answer}, for a peer, which does not wait as long as a miss may be held. */
+  @Nullable CompletableFuture<byte[]> answerPassed(
+      Query query, InetAddress client, QueryProcessor caller) {
+    return refuses(query, Host.of(client), caller) ? null : admit(query, client, caller, false);
   }
 
   /** Whether the caller's respondent has written a refusal. If not, it must call {@link #admit}. */
@@ -64,7 +68,12 @@ final class Misses {
   /** As {@link #answer}, for a miss that was not refused. */
   @Nullable CompletableFuture<byte[]> admit(
       Query query, InetAddress client, QueryProcessor caller) {
-    CompletableFuture<TicketIssuer.Pending> ticket = desk.apply(query, client);
+    return admit(query, client, caller, true);
+  }
+
+  private @Nullable CompletableFuture<byte[]> admit(
+      Query query, InetAddress client, QueryProcessor caller, boolean mayHold) {
+    CompletableFuture<TicketIssuer.Pending> ticket = desk.issue(query, client, mayHold);
     if (ticket.state() == Future.State.SUCCESS && !ticket.resultNow().spent()) {
       caller.pending(query, ticket.resultNow());
       return null;

@@ -55,7 +55,10 @@ public final class RequestDispatcher {
     this.respondent = newRespondent();
     this.misses =
         new Misses(
-            (query, client) -> counted(query.name(), desk.issue(query, client)),
+            (query, client, mayHold) ->
+                counted(
+                    query.name(),
+                    mayHold ? desk.issue(query, client) : desk.issueAtOnce(query, client)),
             fence,
             clock,
             loop,

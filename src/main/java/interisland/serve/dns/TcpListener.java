@@ -69,8 +69,9 @@ final class TcpListener implements AutoCloseable {
 
   private int nextWorker;
 
+  /** Takes over a socket from {@link #listen}. */
   TcpListener(
-      InetSocketAddress address,
+      ServerSocket socket,
       int threads,
       RequestDispatcher answerer,
       FencePort port,
@@ -80,20 +81,33 @@ final class TcpListener implements AutoCloseable {
     this.tls = tls;
     this.answerer = answerer;
     this.limits = limits;
-    this.socket = ServerSocketChannel.open(Families.of(address)).socket();
+    this.socket = socket;
     try {
-      socket.setReuseAddress(true);
+
       socket.setSoTimeout((int) limits.idle().toMillis() / SWEEPS_PER_IDLE_LIMIT);
-      socket.bind(address, BACKLOG);
+
       while (workers.size() < threads) {
         workers.add(new TcpWorker(workers.size(), answerer, port, tls != null));
       }
     } catch (IOException e) {
       workers.forEach(TcpWorker::close);
       socket.close();
-      throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
+      throw e;
     }
     Thread.ofPlatform().name("dns-tcp").daemon().start(this::run);
+  }
+
+  /** Opens a port, on which connections wait until a listener takes it over. */
+  static ServerSocket listen(InetSocketAddress address) throws IOException {
+    ServerSocket socket = ServerSocketChannel.open(Families.of(address)).socket();
+    try {
+      socket.setReuseAddress(true);
+      socket.bind(address, BACKLOG);
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw new IOException("cannot listen on TCP " + address + ": " + e.getMessage(), e);
+    }
   }
 
   int port() {

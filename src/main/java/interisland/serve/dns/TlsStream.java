@@ -19,6 +19,9 @@ final class TlsStream extends TcpStream {
   /** What is charged for the engine, whose handshake may gather a message of up to this size. */
   private static final int ENGINE_BYTES = 32 << 10;
 
+  /** What an engine holds between handshakes, beside what it keeps of the client's messages. */
+  private static final int IDLE_ENGINE_BYTES = 8 << 10;
+
   /** Only a client that asks for handshakes and does not read them can get this far. */
   private static final int MAX_UNSENT_BYTES = 128 << 10;
 
@@ -37,6 +40,9 @@ final class TlsStream extends TcpStream {
   private ByteBuffer unread = ByteBuffer.allocate(0);
   private ByteBuffer unsent = ByteBuffer.allocate(0);
   private boolean ended;
+
+  /** The bytes of the records that gave no data. The engine may have kept them all. */
+  private long swallowed;
 
   TlsStream(SocketChannel channel, SSLContext context) {
     super(channel);
@@ -65,7 +71,12 @@ final class TlsStream extends TcpStream {
     ByteBuffer decrypted = BUFFERS.get().decrypted.clear();
     ended = channel.read(received) < 0;
     received.flip();
-    while (received.hasRemaining() && engine.unwrap(received, decrypted).bytesConsumed() > 0) {
+    while (received.hasRemaining()) {
+      SSLEngineResult result = engine.unwrap(received, decrypted);
+      if (result.bytesConsumed() == 0) {
+        break;
+      }
+      swallowed += result.bytesProduced() == 0 ? result.bytesConsumed() : 0;
       advanceHandshake();
     }
     ended |= engine.isInboundDone();
@@ -119,7 +130,11 @@ final class TlsStream extends TcpStream {
 
   @Override
   int heldBytes() {
-    return ENGINE_BYTES + partialRecord.capacity() + unread.capacity() + unsent.capacity();
+    int engineBytes =
+        engine.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING
+            ? (int) Math.min(ENGINE_BYTES, IDLE_ENGINE_BYTES + swallowed)
+            : ENGINE_BYTES;
+    return engineBytes + partialRecord.capacity() + unread.capacity() + unsent.capacity();
   }
 
   /** Tells the client that nothing was cut off. */

@@ -12,6 +12,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
@@ -43,7 +44,7 @@ public final class ServerTls {
       char[] password = new char[0];
       KeyStore store = KeyStore.getInstance("PKCS12");
       store.load(null, null);
-      store.setKeyEntry("http", key, password, chain);
+      store.setKeyEntry("http", key, password, withoutRoot(chain));
       KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
       keys.init(store, password);
       SSLContext context = SSLContext.getInstance("TLS");
@@ -51,6 +52,20 @@ public final class ServerTls {
       return context;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw Refusal.invalid(certificateFile + " and " + keyFile + ": " + e.getMessage());
+    }
+  }
+
+  /**
+   * Clients have the root already. Java would offer no chain at all to one that does not list the
+   * algorithm with which the root signed itself.
+   */
+  private static Certificate[] withoutRoot(Certificate[] chain) {
+    Certificate last = chain[chain.length - 1];
+    try {
+      last.verify(last.getPublicKey());
+      return Arrays.copyOf(chain, Math.max(1, chain.length - 1));
+    } catch (GeneralSecurityException notSelfSigned) {
+      return chain;
     }
   }
 }

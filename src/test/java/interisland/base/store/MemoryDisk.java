@@ -39,6 +39,7 @@ public final class MemoryDisk implements Disk {
   private int copies;
   private boolean spoilsFetched;
   private boolean fillsAtOpen;
+  private int failingOpenings;
   private long freeBytes = 1L << 40;
 
   /**
@@ -118,6 +119,11 @@ public final class MemoryDisk implements Disk {
     freeBytes = bytes;
   }
 
+  /** Has so many openings of a store fail, as on a loose cable. */
+  public void failOpenings(int count) {
+    failingOpenings = count;
+  }
+
   /** Has the disk fill just as its log is next opened. */
   public void fillAtNextOpen() {
     fillsAtOpen = true;
@@ -137,6 +143,10 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public Store open(Path folder) {
+    if (failingOpenings > 0) {
+      failingOpenings--;
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
     if (fillsAtOpen) {
       fillsAtOpen = false;
       freeBytes = 0;

@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
 import interisland.cluster.state.View;
@@ -260,7 +261,9 @@ class FenceTest {
     assertThat(within(5, island.node("a").lookUp()).join()).isEqualTo(last);
     assertThat(within(15, restarted.lookUp()).join()).isEqualTo(last);
     assertThat(restarted.fence.mayAnswer()).as("its health").isFalse();
-    assertThat(restarted.fence.read()).as("its own old view").isCompletedExceptionally();
+    assertThat(within(5200, restarted.fence.read()))
+        .as("its own old view")
+        .isCompletedExceptionally();
   }
 
   @Test
@@ -485,5 +488,56 @@ class FenceTest {
     within(5, island.node("a").fence.readAtLeast(two)).join();
     List.of("b", "c").forEach(name -> island.node(name).host.kill());
     within(5, island.node("a").fence.readAtLeast(island.commit(List.of("a")))).join();
+  }
+
+  @Test
+  void aNodeWhoseLogMissedARefillLearnsOfItFromItsPeers() {
+    FenceIsland five = fiveThatKnowOfARefill("b", "c", "d", "e");
+    CompletableFuture<Long> lookup = five.node("a").lookUp();
+    five.scheduler.runFor(1000);
+    assertThat(lookup).isCompletedWithValue(0L);
+  }
+
+  @Test
+  void itThenMakesNoMajorityWithTheReplacedMachine() {
+    FenceIsland five = fiveThatKnowOfARefill("b", "c", "d");
+    five.node("c").host.kill();
+    five.node("d").host.kill();
+    var lookups = List.of(five.node("a").lookUp(), five.node("e").lookUp());
+    five.scheduler.runFor(2000);
+    assertThat(lookups).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  /** Only these have heard from the log that E has a new folder. */
+  private static FenceIsland fiveThatKnowOfARefill(String... told) {
+    FenceIsland five = new FenceIsland(1, "a", "b", "c", "d", "e");
+    for (FenceIsland.Node node : five.nodes.values()) {
+      five.log.getLast().voters().forEach(each -> node.fence.know(each, Incarnation.first(1, 0)));
+    }
+    for (String name : told) {
+      five.node(name).fence.know(new Member("e", "e"), Incarnation.first(7, 1));
+    }
+    five.scheduler.runFor(2000);
+    return five;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatPassesItsLookupsOnHasOtherReadsWaitFiveSecondsForItsView(boolean inTime) {
+    for (int entry = 0; entry < 100; entry++) {
+      island.commit();
+    }
+    island.scheduler.runFor(300);
+    FenceIsland.Node node = island.start("c");
+    node.fetchesCheckpoints = false;
+    node.applyMicros = 1_000_000;
+    node.askForFloor(island.node("a"));
+    assertThat(island.scheduler.runUntil(node.fence::passesAll, 1000)).isTrue();
+
+    var read = node.fence.read();
+    island.scheduler.runFor(2000);
+    assertThat(read).isNotDone();
+    node.applyMicros = inTime ? 200 : node.applyMicros;
+    assertThat(within(3200, read).isCompletedExceptionally()).isEqualTo(!inTime);
   }
 }

@@ -165,4 +165,44 @@ class ReplacementTest {
           return new byte[0];
         });
   }
+
+  @Test
+  void aRefillThatIsInterruptedAtAnyStepLeavesTheSameMember() {
+    boolean done = false;
+    for (int calls = 0; !done; calls++) {
+      SimulatedIsland island = new SimulatedIsland(1, 1);
+      Node node = island.leader();
+      node.kill();
+      DataFolder data = new DataFolder(new Interrupted(node.disk, calls));
+      Checkpoint source = data.newestCheckpoint();
+      Checkpoint copy =
+          new Checkpoint(data.newScratch("fetched").resolve("copy"), source.manifest());
+      Folders.copy(source.folder(), copy.folder());
+      try {
+        data.refill(copy, 1, node.member, _ -> {});
+        done = true;
+      } catch (Interruption _) {
+        node.disk.crash(island.random);
+      }
+      Member moved = new Member(node.member.name(), "elsewhere:1");
+      assertThat(Enrolment.of(node.disk, moved))
+          .as("before the start, after %d calls", calls)
+          .isEqualTo(node.member);
+      var _ = DataFolder.ofStopped(node.disk);
+      assertThat(Enrolment.of(node.disk, moved)).isEqualTo(node.member);
+    }
+  }
+
+  @Test
+  void aFoundingNamesItsMemberBeforeAnyStartAndKeepsNoEarlierOne() {
+    SimulatedIsland island = new SimulatedIsland(1, 1);
+    Node node = island.leader();
+    node.kill();
+    Member founded = new Member(node.member.name(), "workshop:1");
+    Member moved = new Member(node.member.name(), "elsewhere:1");
+    salvage(node.disk, founded);
+    assertThat(Enrolment.of(node.disk, moved)).isEqualTo(moved);
+    Founding.assign(node.disk, founded);
+    assertThat(Enrolment.of(node.disk, moved)).isEqualTo(founded);
+  }
 }

@@ -433,4 +433,20 @@ class DiskFaultTest {
     b.restartOn(b.disk);
     island.await("it joins", () -> b.log.joined().isDone(), 10_000);
   }
+
+  @Test
+  void aLoneNodeReadsItsFolderAgainAfterAnErrorThatPasses() {
+    SimulatedIsland lone = new SimulatedIsland(1, 1);
+    Node node = lone.leader();
+    lone.write(node, 3);
+    node.kill();
+    node.disk.failOpenings(Integer.MAX_VALUE);
+    node.start();
+    lone.run(3000);
+    assertThat(node.alarmKinds()).contains("untrusted-folder");
+
+    node.disk.failOpenings(0);
+    lone.assertConverges();
+    assertThat(node.alarmKinds()).isEmpty();
+  }
 }

@@ -5,6 +5,7 @@ import static interisland.serve.dns.DnsClient.receive;
 import static interisland.serve.dns.DnsClient.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.state.View;
 import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Expectation;
 import java.io.IOException;
@@ -86,5 +87,20 @@ class HeldMissesTest {
 
     node.fence.publish(island.withLuna("alias.luna. 60 IN CNAME www.far."));
     assertThat(receive(client).getSection(Section.ANSWER)).hasSize(1);
+  }
+
+  @Test
+  void aMissThatANodePassesOnGetsItsTicket() throws Exception {
+    try (SocketIsland three = new SocketIsland(3)) {
+      three.ticket = island.ticket;
+      View view = three.next();
+      three.nodes.forEach(each -> each.held.waitFor(LONG));
+      three.nodes.subList(1, 3).forEach(each -> each.fence.publish(view));
+      three.nodes.subList(1, 3).forEach(each -> each.fence.readAtLeast(view.position()).join());
+
+      Message reply =
+          DnsClient.overUdp(three.nodes.getFirst().address(), query("new.luna.", Type.A));
+      assertThat(reply.toString()).contains("pending ticket=t1");
+    }
   }
 }
