@@ -74,6 +74,33 @@ These arguments are about 0.6. They come from reading, and no independent check 
 | KW30, serials half the circle apart | A secondary's request and a host's memory hold 32 bits and no epoch. RFC 1982 gives no order at that distance. | Jumps that add up to half the circle. An island's own comparison of a neighbour's report could use more than the serial, which is left to try. |
 | KW32, a secondary at the very serial that an operator chose | A secondary that is notified asks for the SOA, and transfers only if the serial is greater. The order fixed the serial, and DNS has no other signal. | The chosen serial. `rndc retransfer` or the next change ends it. |
 
+## A member that is formed again beside one that never ran
+
+B and C save an update before A has ever run. B is lost with its config, and is formed again within six hours, which the manual forbids. C is down. A and B then serve without the update.
+
+**No fix keeps a first start by any majority.** In a second history B is formed only once, at the later time, and C has not started. A and B have the same files, clocks and messages in both. They must wait in the first, and N11 and A6 have them serve in the second.
+More generally, if two different pairs may begin, the member that they share can begin twice. Only the member that chose the epoch is safe to share, since forming it again makes another island.
+
+So every fix names the members that a first start needs. Two were tried in the simulation, by holding back votes while the log is empty.
+
+| a first election needs | result |
+|---|---|
+| every member | B and C never begin without A, which `OneFolderTest` and `formed_again_member_outvotes_saved_update` require. |
+| the member that chose the epoch | Not run. That script begins without this very member. |
+| one fixed majority, B and C | The expected failure passes. But A can then begin with neither of them alone. As tried, A also waited for B when C already had a log, which a finer rule could avoid. |
+
+None was kept. Each leaves a new island with no names at all in plain use, when the wrong machine is late or dead on arrival. The loss needs two machines out, a third lost whole and a forbidden command, all in an island's first six hours.
+The choice is between two promises, and the first rule is the one to take if the first start is given up.
+
+## Two refusals that guard an answer
+
+These arguments come from reading.
+
+| row | the two histories |
+|---|---|
+| KC25, `chown -R` | A `chown` to the same owner changes only the stamp's change time. So does copying back in place a backup that has the same stamp, and that lacks the last second's writes. The file's birth time would trust both. |
+| KC34, a fast clock beside one peer | After a power cut, a clock that is ahead looks like a right one beside a peer whose clock stood still. Where the peer has run all along it could say so, which needs a new field in its report and is left to try. |
+
 ## Elsewhere
 
 [The table of bugs](README.md#bugs) links the arguments for K14, K23, K31, the second reader of an inbox, a ticket that a restore answers twice, a `hide` that a restore loses, and a zone that is removed before its move is known.

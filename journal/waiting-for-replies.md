@@ -20,4 +20,4 @@ It is off by default, since a miss is promised a ticket at once. With `wait_for_
 
 - In an unplanned cut, misses wait the whole time until the link is known to be silent, which takes about 10 s.
 - A name that its origin refuses never arrives, so its query waits the whole time too.
-- A gateway that is behind passes its lookups to a peer, and does not wait seconds for one. It refuses such a miss, and the host tries the next gateway.
+- A gateway that is behind passes its lookups to a peer, and does not wait seconds for one. It first refused such a miss, and [now gives the ticket](bugs/passed_miss_is_refused_while_held.md).

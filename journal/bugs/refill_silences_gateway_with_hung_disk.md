@@ -1,9 +1,13 @@
-# A refill silences a gateway whose disk hangs
+# A refill silenced a gateway whose disk hung
 
-The independent check of the members' fixes found it. It is open, as a cost of [the fence's fix](resumed_old_machine_shows_older_serial.md). Script: `checks/known/refill_silences_gateway_with_hung_disk.py`.
+The independent check of the members' fixes found it, as a cost of [the fence's fix](resumed_old_machine_shows_older_serial.md). Script: `checks/mended/refill_silences_gateway_with_hung_disk.py`.
 
-**How it shows.** Of five gateways, one whose disk hangs refuses every lookup once another is refilled, until its disk is back. Its `/healthz` fails, and the other four answer. On 0.5.0 it answers.
+**How it showed.** Of five gateways, one whose disk hung refused every lookup once another was refilled.
 
-**Cause.** The fence ignores peers that know of a later refill. Only the raft loop tells it of one, and that waits for the disk.
+**Cause.** The fence ignores peers that know of a later refill. Only the raft loop told it of one, and that waits for the disk.
 
-**Why it stays.** Counting those peers would let this gateway make a majority with the replaced machine. To learn of the refill from the fence alone, each message would have to name every member's folder.
+**Fix.** A ping lists the origin of every member's latest folder. The fence learns from that, and so ignores the replaced machine instead of those who know of it. It learns nothing about its own member, so a replaced machine still counts none of them.
+
+**Test.** `FenceTest.aNodeWhoseLogMissedARefillLearnsOfItFromItsPeers`. It fails without the fix. `itThenMakesNoMajorityWithTheReplacedMachine` guards the other side.
+
+**Cost.** About 12 bytes for each member in a ping. The rounds of lookups are unchanged.

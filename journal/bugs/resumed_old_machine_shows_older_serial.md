@@ -11,7 +11,7 @@ On five gateways, one that missed the refill could count both the old machine an
 
 **Tests.** `ResumedMachineTest`, on three and five gateways, with and without greetings. All four fail without the fix. `FenceTest.aNodeThatHasLostItsFloorCountsInNoRoundUntilItHasAnother` covers the node's own side.
 
-**Cost.** About 20 bytes in each probe and floor. A node that was found old counts in the fence only once it has a view. Of five gateways, one whose disk hangs [refuses after a refill](refill_silences_gateway_with_hung_disk.md).
+**Cost.** About 20 bytes in each probe and floor. A node that was found old counts in the fence only once it has a view. Of five gateways, one whose disk hung refused after a refill, which is [now mended](refill_silences_gateway_with_hung_disk.md).
 
 ## What an independent check then tried
 

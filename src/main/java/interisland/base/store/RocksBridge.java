@@ -36,7 +36,7 @@ final class RocksBridge {
       }
       Page.copy(start, new byte[0], new byte[] {-1}, target);
       for (Path file : RocksRemains.numbered(folder, "log")) {
-        WriteAheadFile.read(file, bridge::redo, () -> {});
+        WriteAheadFile.read(file, bridge::redo, () -> WriteAheadFile.Resume.NEXT_RECORD);
       }
       return bridge.isWhole();
     } catch (IOException e) {

@@ -36,8 +36,13 @@ final class RocksRemains {
     RocksRemains remains = new RocksRemains(from, target, afterGap);
     numbered(folder, "sst").forEach(remains::readTable);
     for (Path file : numbered(folder, "log")) {
-      WriteAheadFile.read(file, remains::redo, () -> remains.inGap = true);
+      WriteAheadFile.read(file, remains::redo, remains::gap);
     }
+  }
+
+  private WriteAheadFile.Resume gap() {
+    inGap = true;
+    return WriteAheadFile.Resume.NEXT_BLOCK;
   }
 
   private void redo(WrittenBatch batch) {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,12 @@ import org.slf4j.LoggerFactory;
  * after a damaged one that spans two blocks. See {@code db/log_format.h} in RocksDB.
  */
 final class WriteAheadFile {
+  /** Where reading goes on after damage. */
+  enum Resume {
+    NEXT_RECORD,
+    NEXT_BLOCK
+  }
+
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int SECTOR_BYTES = 4096;
 
@@ -31,16 +38,16 @@ final class WriteAheadFile {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadFile.class);
 
   private final Consumer<WrittenBatch> batches;
-  private final Runnable gap;
+  private final Supplier<Resume> gap;
   private @Nullable ByteWriter batch;
 
-  private WriteAheadFile(Consumer<WrittenBatch> batches, Runnable gap) {
+  private WriteAheadFile(Consumer<WrittenBatch> batches, Supplier<Resume> gap) {
     this.batches = batches;
     this.gap = gap;
   }
 
   /** Gives the batches in order, and tells of each place where some may be lost. */
-  static void read(Path file, Consumer<WrittenBatch> batches, Runnable gap) {
+  static void read(Path file, Consumer<WrittenBatch> batches, Supplier<Resume> gap) {
     WriteAheadFile reader = new WriteAheadFile(batches, gap);
     try (FileChannel in = FileChannel.open(file)) {
       for (long start = 0; start < in.size(); start += BLOCK_BYTES) {
@@ -67,7 +74,9 @@ final class WriteAheadFile {
       if (length >= block.remaining()
           || BlobFile.checksum(block.slice(block.position(), 1 + length)) != checksum) {
         batch = null;
-        gap.run();
+        if (gap.get() == Resume.NEXT_BLOCK) {
+          return;
+        }
         block.position(Math.min(block.limit(), block.position() + 1 + length));
         continue;
       }

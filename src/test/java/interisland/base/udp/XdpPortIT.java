@@ -28,9 +28,9 @@ class XdpPortIT {
       ip link add near numrxqueues 4 numtxqueues 1 type veth peer far numrxqueues 4 numtxqueues 4 netns $host
       ip address add 10.9.0.1/24 dev near
       ip link set near up
-      ip link set lo up
       nsenter -n -t $host sh -ec 'ip address add 10.9.0.2/24 dev far; ip link set far up'
       "$@" $host
+      kill $host
       """,
                 "-",
                 Path.of(System.getProperty("java.home"), "bin", "java"),
