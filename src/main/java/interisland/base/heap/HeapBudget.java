@@ -46,6 +46,10 @@ public final class HeapBudget {
     return heapBytes;
   }
 
+  public long bytesFor(Share share) {
+    return share.of(heapBytes);
+  }
+
   /** A pool with no limit but its own. */
   public Pool pool(long limit, Victim victim) {
     return new Pool(limit, victim, false);

@@ -1,6 +1,8 @@
 package interisland.cluster.message;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.heap.HeapBudget;
+import interisland.base.heap.Share;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
  * as a network may.
  */
 public final class PeerInbox {
-  private static final long MAX_BYTES = 32 << 20;
+  private static final long MAX_BYTES = HeapBudget.PROCESS.bytesFor(Share.PEER_MESSAGES);
 
   private final Member self;
   private final Environment environment;

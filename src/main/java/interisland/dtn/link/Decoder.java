@@ -37,6 +37,8 @@ final class Decoder {
   private final NavigableMap<Long, Equation> equations = new TreeMap<>();
   private final Recovered recovered;
   private long oldest;
+  private long newest;
+  private int knownCount;
 
   Decoder(Recovered recovered) {
     this.recovered = recovered;
@@ -91,6 +93,36 @@ final class Decoder {
     }
   }
 
+  int known() {
+    return knownCount;
+  }
+
+  int knownBelow(long sequence) {
+    int count = 0;
+    for (Symbol symbol : known) {
+      count += symbol != null && symbol.sequence() < sequence ? 1 : 0;
+    }
+    return count;
+  }
+
+  int equations() {
+    return equations.size();
+  }
+
+  /** Forgets all but the latest symbols and equations. A forgotten symbol is one more unknown. */
+  void keep(int symbols, int unsolved) {
+    for (int slot = 0; slot < REMEMBERED; slot++) {
+      Symbol symbol = known[slot];
+      if (symbol != null && symbol.sequence() <= newest - symbols) {
+        known[slot] = null;
+        knownCount--;
+      }
+    }
+    while (equations.size() > unsolved) {
+      equations.pollFirstEntry();
+    }
+  }
+
   private void insert(Equation added) {
     equations.forEach(
         (lowest, equation) -> {
@@ -129,6 +161,8 @@ final class Decoder {
     Symbol there = known[slot];
     if (there == null || there.sequence() < sequence) {
       known[slot] = new Symbol(sequence, symbol);
+      knownCount += there == null ? 1 : 0;
+      newest = Math.max(newest, sequence);
     }
   }
 

@@ -34,6 +34,7 @@ final class HopReceiver {
   private final String neighbour;
   private final Predicate<Arrival> intake;
   private final BooleanSupplier full;
+  private final CodingMemory memory;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
   private long rideAwaitedSince;
@@ -45,13 +46,17 @@ final class HopReceiver {
   private long interval;
   private long loneInterval;
 
-  HopReceiver(String neighbour, Predicate<Arrival> intake, BooleanSupplier full) {
+  HopReceiver(
+      String neighbour, Predicate<Arrival> intake, BooleanSupplier full, CodingMemory memory) {
     this.neighbour = neighbour;
     this.intake = intake;
     this.full = full;
+    this.memory = memory;
   }
 
+  /** The session that is to take one more frame. */
   InboundSession session(int number) {
+    memory.grew(1);
     if (!sessions.containsKey(number) && sessions.size() == MAX_SESSIONS) {
       sessions
           .values()
@@ -190,7 +195,7 @@ final class HopReceiver {
     }
   }
 
-  Stream<Span> spans() {
-    return sessions.values().stream().map(InboundSession::span);
+  Stream<InboundSession> sessions() {
+    return sessions.values().stream();
   }
 }

@@ -79,6 +79,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private final String neighbour;
   private final Custody custody;
   private final Backlog backlog;
+  private final CodingMemory memory;
   private final Supplier<Progress> progress;
   private final Redundancy redundancy = new Redundancy();
   private final LossRecord shown = new LossRecord();
@@ -136,10 +137,12 @@ final class HopSender implements OutboundSession.Outcomes {
       int session,
       Custody custody,
       Backlog backlog,
+      CodingMemory memory,
       Supplier<Progress> progress) {
     this.neighbour = neighbour;
     this.custody = custody;
     this.backlog = backlog;
+    this.memory = memory;
     this.progress = progress;
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
@@ -165,6 +168,7 @@ final class HopSender implements OutboundSession.Outcomes {
     inherited.resume(custody, INHERITED_WINDOW);
     int symbols = inherited.encoder.size(latest.sentAt());
     inheritedRepairs = Math.min(INHERITED_TAIL, 8 * symbols);
+    memory.grew(symbols);
   }
 
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
@@ -413,7 +417,7 @@ final class HopSender implements OutboundSession.Outcomes {
         continue;
       }
       if (turn < before + session.unconfirmed()) {
-        session.recall(custody);
+        memory.grew(session.recall(custody, memory.recallable()));
         return turn < before + session.uncoded()
             ? session.repeat(custody)
             : session.spare(window, endless);
@@ -441,8 +445,8 @@ final class HopSender implements OutboundSession.Outcomes {
     return !timing.isShort() && !timing.isQueued() && window.to().equals(neighbour);
   }
 
-  Stream<Span> spans() {
-    return sessions.values().stream().map(session -> session.span);
+  Stream<OutboundSession> sessions() {
+    return sessions.values().stream();
   }
 
   void report(Frame.Report report, Timing timing, long now) {
@@ -589,6 +593,7 @@ final class HopSender implements OutboundSession.Outcomes {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
         taken++;
+        memory.grew(1);
         backlog.sent(lane, packet.length, now);
         Packet read = Packet.read(packet);
         if (!pulses.takeTurn(read, window, now)) {

@@ -5,7 +5,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one session: it decodes, and accounts for what has been made durable. */
-final class InboundSession {
+final class InboundSession implements CodingMemory.Holder {
   /** A longer gap is an outage, which says nothing about the loss to expect. */
   private static final int MAX_BURST = 512;
 
@@ -233,8 +233,23 @@ final class InboundSession {
     }
   }
 
-  Span span() {
-    return stripes.span;
+  /** The span and the decoder both end with the latest symbols, and share them. */
+  @Override
+  public int symbols() {
+    int spanned = stripes.span.size();
+    return stripes.besideSpan()
+        + (decoder == null ? spanned : Math.max(spanned, decoder.known()) + decoder.equations());
+  }
+
+  /** Half of the room is for repair that has yet to yield its symbols. */
+  @Override
+  public void keep(int symbols) {
+    int unsolved = Math.min(symbols / 2, decoder == null ? 0 : decoder.equations());
+    int latest = symbols - (stripes.isDecoding() ? symbols / 2 : unsolved);
+    if (decoder != null) {
+      decoder.keep(latest, unsolved);
+    }
+    stripes.keep(latest, symbols - latest - unsolved);
   }
 
   private void learn(long sequence, byte[] packet) {

@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.dtn.bundle.Bundle;
@@ -93,9 +94,6 @@ public final class Link {
   /** Idle neighbours that are tidied in turn, each time. */
   private static final int TIDIED_IN_TURN = 64;
 
-  /** Symbols that all large spans hold together: about 180 MB. */
-  private static final int MAX_SPANNED = 4 * Span.MAX_SYMBOLS;
-
   private final Surroundings node;
   private final Custody custody;
   private final Keeper keeper;
@@ -105,11 +103,12 @@ public final class Link {
   private final BundleFraming envelopes;
   private final NavigableMap<String, Neighbour> neighbours = new TreeMap<>();
 
-  /**
-   * The neighbours that were visited or heard since the last {@link #tidy}, or hold much memory.
-   */
+  /** The neighbours that were visited or heard since the last {@link #tidy}. */
   private final Set<Neighbour> untidy = new LinkedHashSet<>();
 
+  private final CodingMemory memory =
+      new CodingMemory(
+          HeapBudget.PROCESS, () -> neighbours.values().stream().flatMap(Neighbour::sessions));
   private final Agenda agenda = new Agenda();
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
@@ -377,14 +376,14 @@ public final class Link {
         _ ->
             new Neighbour(
                 name,
-                new HopReceiver(name, this::arrived, keeper::isFull),
+                new HopReceiver(name, this::arrived, keeper::isFull, memory),
                 newSender(name),
                 new Timing(topology, name, node.clock()),
                 outages));
   }
 
   private HopSender newSender(String name) {
-    return new HopSender(name, node.random().nextInt(), custody, backlog, () -> progress);
+    return new HopSender(name, node.random().nextInt(), custody, backlog, memory, () -> progress);
   }
 
   private boolean arrived(Arrival arrival) {
@@ -646,8 +645,7 @@ public final class Link {
         activate(neighbour, 0);
       }
     }
-    untidy.removeIf(neighbour -> neighbour.largeSpans().findAny().isEmpty());
-    shareMemory();
+    untidy.clear();
     if (leading) {
       reportProgress();
       backlog.retryUnrouted();
@@ -704,11 +702,6 @@ public final class Link {
     } else {
       node.alarms().clear(LOSSY, neighbour.name);
     }
-  }
-
-  private void shareMemory() {
-    List<Span> large = untidy.stream().flatMap(Neighbour::largeSpans).toList();
-    large.forEach(span -> span.keepLast(Math.max(Encoder.MAX_WINDOW, MAX_SPANNED / large.size())));
   }
 
   private void reportProgress() {

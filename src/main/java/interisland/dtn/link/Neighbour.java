@@ -159,9 +159,8 @@ final class Neighbour {
     return heardAt >= time;
   }
 
-  Stream<Span> largeSpans() {
-    return Stream.concat(sender.spans(), receiver.spans())
-        .filter(span -> span.size() >= Encoder.MAX_WINDOW);
+  Stream<CodingMemory.Holder> sessions() {
+    return Stream.concat(sender.sessions(), receiver.sessions());
   }
 
   /** Whether a report is owed either way. */

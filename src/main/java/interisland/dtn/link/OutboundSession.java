@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
-final class OutboundSession {
+final class OutboundSession implements CodingMemory.Holder {
   /** A flight is timed as a whole, so its symbols leave close together. */
   private static final int MAX_FLIGHT = 256;
 
@@ -52,7 +52,7 @@ final class OutboundSession {
   private final Ranges unconfirmed = new Ranges();
   private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
   private final TimerDeferral<Long> respite = new TimerDeferral<>(CHEAP_SYMBOLS);
-  final Span span = new Span();
+  private final Span span = new Span();
   private final StripeEncoder stripes;
   Encoder encoder;
   private boolean forgotten;
@@ -128,16 +128,33 @@ final class OutboundSession {
     }
   }
 
-  /** Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. */
-  void recall(Custody custody) {
+  /**
+   * Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. Returns
+   * how many symbols it read.
+   */
+  int recall(Custody custody, int maxSymbols) {
     if (forgotten && !flights.isEmpty()) {
       forgotten = false;
       Flight last = requireNonNull(flights.lastEntry()).getValue();
-      Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
+      Deque<byte[]> symbols = upTo(last, custody, maxSymbols);
       span.dropBelow(last.end() - symbols.size());
       symbols.forEach(symbol -> span.add(span.end(), symbol));
       stripes.coverAll();
+      return symbols.size();
     }
+    return 0;
+  }
+
+  /** The span and the encoder both end with the latest symbols, and share them. */
+  @Override
+  public int symbols() {
+    return Math.max(span.size(), (int) (encoder.end() - encoder.start()));
+  }
+
+  @Override
+  public void keep(int symbols) {
+    span.keepLast(symbols);
+    encoder.retireBelow(encoder.end() - symbols);
   }
 
   /** The latest symbols that the custody still has, with no gap. */

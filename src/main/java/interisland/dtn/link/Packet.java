@@ -24,6 +24,10 @@ public record Packet(
     int hops,
     byte[] sealed) {
   public static final int MAX_BYTES = 1365;
+
+  /** What the largest packet takes of the heap, with the objects that file it. */
+  public static final int HEAP_BYTES = 1536;
+
   public static final int LOWEST_PRIORITY = 7;
 
   /** The priority of the streams' acknowledgements. */

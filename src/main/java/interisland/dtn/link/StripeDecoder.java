@@ -45,6 +45,33 @@ final class StripeDecoder {
     }
   }
 
+  boolean isDecoding() {
+    return !stripes.isEmpty();
+  }
+
+  /** How many symbols and equations the stripes hold, apart from those of the span. */
+  int besideSpan() {
+    return stripes.values().stream().mapToInt(this::besideSpan).sum();
+  }
+
+  private int besideSpan(Decoder stripe) {
+    return stripe.equations() + stripe.knownBelow(span.start() >> shift);
+  }
+
+  /** Gives up whole stripes, so that the others can still be finished. */
+  void keep(int inSpan, int besideSpan) {
+    span.keepLast(inSpan);
+    int left = besideSpan;
+    for (var each = stripes.values().iterator(); each.hasNext(); ) {
+      int held = besideSpan(each.next());
+      if (held > left) {
+        each.remove();
+      } else {
+        left -= held;
+      }
+    }
+  }
+
   private boolean lacksAny(Frame.Spare spare, Ranges done) {
     long at = done.firstAbsent(Math.max(spare.start(), span.start()));
     while (at <= spare.last()) {

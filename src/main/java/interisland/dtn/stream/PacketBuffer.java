@@ -2,6 +2,8 @@ package interisland.dtn.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.heap.HeapBudget;
+import interisland.base.heap.Share;
 import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
@@ -24,8 +26,9 @@ import java.util.function.Supplier;
  * loop owns it.
  */
 final class PacketBuffer implements Link.Keeper {
-  /** About 45 MB. More are turned away, and come again. */
-  private static final int MAX_WAITING = 32_768;
+  /** More are turned away, and come again. */
+  private static final int MAX_WAITING =
+      (int) (HeapBudget.PROCESS.bytesFor(Share.ARRIVALS) / Packet.HEAP_BYTES);
 
   private static final int BATCH = 128;
   private static final int MAX_SCALE = 4;

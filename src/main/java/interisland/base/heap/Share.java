@@ -1,0 +1,28 @@
+package interisland.base.heap;
+
+/**
+ * The parts of a {@link HeapBudget} whose owners keep to them by themselves: they wait, drop or
+ * refuse. Each is a fraction of the heap, up to the most that is of use.
+ */
+public enum Share {
+  /** The packets that links keep in order to make or read repair. */
+  CODING(8, 192),
+
+  /** Packets that have arrived and are not yet logged. Urgent and bulk ones each have this. */
+  ARRIVALS(16, 48),
+
+  /** Messages of an island's other gateways that wait to be read. */
+  PEER_MESSAGES(8, 32);
+
+  private final int parts;
+  private final long maxBytes;
+
+  Share(int parts, long maxMib) {
+    this.parts = parts;
+    this.maxBytes = maxMib << 20;
+  }
+
+  long of(long heapBytes) {
+    return Math.min(maxBytes, heapBytes / parts);
+  }
+}
