@@ -153,11 +153,27 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     }
   }
 
+  /** Stores the founding's ceilings, which follow from the epoch until then. Before a restore. */
+  public void keep() {
+    IslandSerials.read(state).write(store);
+  }
+
   /** Whether a backup needs a {@link CeilingCommand.BackingUp} first. */
   public boolean mustHearOfBackup() {
     IslandSerials island = IslandSerials.read(state);
     long lead = state.elapsed() + island.shift - state.clock().now();
     return island.backups != Backups.TAKEN || lead > island.lead + AgreedTime.TOLERANCE_MS;
+  }
+
+  /**
+   * How far the resets have got. A backup is void once {@code settled} has passed the {@code last}
+   * from before it began.
+   */
+  public record Rounds(long last, long settled) {}
+
+  public Rounds rounds() {
+    IslandSerials island = IslandSerials.read(state);
+    return new Rounds(island.round, island.settled);
   }
 
   /** The members that have yet to answer a roll call. */

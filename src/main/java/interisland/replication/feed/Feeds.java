@@ -53,7 +53,6 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.zone.Head;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -207,13 +206,8 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
 
     @Override
-    public List<Name> namesToKeep(String origin, Name apex) {
-      return listeners.stream().flatMap(each -> each.namesToKeep(origin, apex).stream()).toList();
-    }
-
-    @Override
-    public void namesKept(String origin, Name apex, Map<Name, Verdict> verdicts) {
-      listeners.forEach(listener -> listener.namesKept(origin, apex, verdicts));
+    public void turnedPartial(Zones before, Name apex) {
+      listeners.forEach(listener -> listener.turnedPartial(before, apex));
     }
 
     @Override
@@ -395,6 +389,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return feed != null && feed.forks.hasApex(apex);
   }
 
+  public boolean awaitsAdoption(String origin) {
+    Feed feed = registry().feeds.get(origin);
+    return feed != null && feed.offer.awaitsAdoption(feed.epoch());
+  }
+
   /** Whether a forked replica is withheld because its origin has hidden or removed the zone. */
   public boolean isWithdrawn(Zone zone) {
     Feed feed = registry().feeds.get(zone.info().origin());
@@ -424,7 +423,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Tenures tenures = registry().tenures;
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
         || tenures.isAwaited(name)
-        || (context.directory().awaitsJoins()
+        || (context.suffixes().mayLackCuts()
             && UnknownCuts.doubtedZone(context.editor().snapshot(), name, this::isHidden) != null);
   }
 
@@ -620,8 +619,12 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
       case FeedCommand.ServeStale(String origin) -> {
-        long time = replicas.serveStale(orders.unconfirmed(origin));
-        listeners.forEach(listener -> listener.servedStale(origin, time));
+        Feed feed = orders.unconfirmed(origin);
+        context.suffixes().serveReplicasOf(origin);
+        if (feed.awaitsRecovery()) {
+          long time = replicas.serveStale(feed);
+          listeners.forEach(listener -> listener.servedStale(origin, time));
+        }
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
       case FeedCommand.Report(String origin) -> reporter.report(registry().follow(origin));

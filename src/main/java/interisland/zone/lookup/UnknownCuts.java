@@ -45,16 +45,26 @@ public final class UnknownCuts {
   /** Whether the zone's verdict on a name may not be given. */
   static boolean doubts(Zones zones, Zone zone, Verdict.Kind kind, byte[] name, int length) {
     return mayHide(zones, zone, name, length)
-        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, Name.fromWire(name, 0)));
+        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0)));
   }
 
   /**
    * Whether a local zone would answer by a wildcard, a DNAME or a delegation, though the cuts below
-   * it have never been heard. Once they have, each stays known through a move or a closure.
+   * it have never been heard. Once they have, each stays known through a move or a closure. The
+   * same goes for an own zone whose cuts a restore may have forgotten.
    */
-  private static boolean isGuess(Zones zones, Zone zone, Name name) {
-    Claim.State state = requireNonNull(zones.claim(name)).state();
-    return (state == Claim.State.UNLISTED || state == Claim.State.AREA)
+  private static boolean isGuess(Zones zones, Zone zone, Verdict.Kind kind, Name name) {
+    String origin = zone.info().origin();
+    if (requireNonNull(zones.claim(name)).island().equals(origin)
+        && zones.confirmedAt(origin) != Zones.ALWAYS) {
+      // A replica behind a folded seam may lack a name that its wildcard now stands for.
+      return kind == Verdict.Kind.EXISTS && zone.whole() && !zone.exists(name);
+    }
+    Claim claim = requireNonNull(zones.claim(name));
+    Claim.State state = claim.state();
+    boolean forgotten =
+        state == Claim.State.UNCHARTED && claim.island().equals(zone.info().origin());
+    return (state == Claim.State.UNLISTED || state == Claim.State.AREA || forgotten)
         && zone.whole()
         && zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS
         && !zone.exists(name);

@@ -33,6 +33,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   public final IslandState state;
   public boolean diskNearlyFull;
+  public Role role = Role.LEADER;
 
   /** While set, the log refuses everything. */
   public boolean diskFull;
@@ -177,7 +178,7 @@ public final class LocalReplica implements ReplicatedLog, Views {
 
   @Override
   public Role role() {
-    return Role.LEADER;
+    return role;
   }
 
   @Override

@@ -285,6 +285,13 @@ class BranchesTest {
       assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
       ceres.order(new FeedCommand.Adopt("earth"));
     }
+    if (madeAfterRollback == 0) {
+      // The kept branch has other records at the very serial that the names showed.
+      sea.run(70_000);
+      assertThat(status(ceres)).isEqualTo(Status.MISS);
+      assertThat(ceres.alarms()).singleElement().asString().startsWith("older-serial");
+      earth.edit(ZONE);
+    }
     sea.awaitEqual(ZONE, earth, ceres);
     sea.run(2000);
     assertThat(ceres.alarms()).isEmpty();
