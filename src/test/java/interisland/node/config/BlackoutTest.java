@@ -2,7 +2,9 @@ package interisland.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import interisland.federation.plan.Contact;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -34,6 +36,22 @@ class BlackoutTest {
       assertThat(cut.stream().filter(contact -> isOpen(contact, time)).count())
           .isEqualTo(isOpen(DAILY, time) && !dark ? 1 : 0);
     }
+  }
+
+  /** Cutting once copied every contact for each blackout, which shows in what it allocates. */
+  @Test
+  void manyBlackoutsCostNoMoreThanTheirNumber() {
+    List<Contact> contacts = new ArrayList<>();
+    List<Blackout> blackouts = new ArrayList<>();
+    for (long start = 0; start < 4_000_000; start += 1000) {
+      contacts.add(new Contact("a", "b", start, start + 500, 0, 8, 10, 10));
+      blackouts.add(new Blackout("a", "b", start + 100, start + 200));
+    }
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    List<Contact> cut = Blackout.cut(contacts, blackouts.reversed());
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(40 << 20);
+    assertThat(cut).hasSize(8000).extracting(Contact::startMs).isSorted();
   }
 
   private static boolean isOpen(Contact contact, long time) {
