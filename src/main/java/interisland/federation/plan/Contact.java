@@ -43,6 +43,12 @@ public record Contact(
   private static final long MAX_EVERY_MS = Duration.ofDays(300 * 366).toMillis();
   private static final long MAX_DELAY_MS = Duration.ofDays(366).toMillis();
 
+  /** A long plan names few parties, so its contacts share those names. */
+  public Contact {
+    from = from.intern();
+    to = to.intern();
+  }
+
   /** A contact whose repeats, if it has any, never stop. */
   public Contact(
       String from,
