@@ -12,7 +12,16 @@ public enum Share {
   ARRIVALS(16, 48),
 
   /** Messages of an island's other gateways that wait to be read. */
-  PEER_MESSAGES(8, 32);
+  PEER_MESSAGES(8, 32),
+
+  /** The records that zone transfers have read and not yet sent. */
+  TRANSFERS(4, 2048),
+
+  /** One request's body that is read whole. For a moment it is held twice. */
+  BODY(4, 256),
+
+  /** One name's records with those that a transaction adds. It is held many times over. */
+  NAME(20, 48);
 
   private final int parts;
   private final long maxBytes;

@@ -2,11 +2,13 @@ package interisland.origin.transfer;
 
 import interisland.dns.Rr;
 import interisland.dns.access.Right;
+import interisland.origin.zones.HeapShare;
 import interisland.zone.RecordBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -22,14 +24,20 @@ final class Transfer {
   }
 
   /** Some of a transfer's records. */
-  @FunctionalInterface
   interface Piece {
     /** Adds the records that are left. False if the message filled up first. */
     boolean addTo(TransferPacker packer);
 
+    long heapBytes();
+
     static Piece of(List<Rr> records) {
       return new Piece() {
         private int added;
+
+        @Override
+        public long heapBytes() {
+          return records.stream().mapToLong(HeapShare::bytesOf).sum();
+        }
 
         @Override
         public boolean addTo(TransferPacker packer) {
@@ -44,6 +52,11 @@ final class Transfer {
     static Piece of(RecordBatch batch) {
       return new Piece() {
         private boolean more = batch.next();
+
+        @Override
+        public long heapBytes() {
+          return batch.bytes().length;
+        }
 
         @Override
         public boolean addTo(TransferPacker packer) {
@@ -62,10 +75,13 @@ final class Transfer {
   private final Executor background;
   private final TransferPacker packer;
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private final TransferRoom room;
+  private final AtomicLong charge = new AtomicLong();
   private Piece piece;
   private boolean lastPiece;
 
-  Transfer(KeyedRequest request, Rr soa, Source source, Executor background) {
+  Transfer(KeyedRequest request, Rr soa, Source source, Executor background, TransferRoom room) {
+    this.room = room;
     this.request = request;
     this.soa = soa;
     this.source = source;
@@ -76,7 +92,7 @@ final class Transfer {
 
   CompletableFuture<?> start() {
     after(CompletableFuture.completedFuture(true), _ -> proceed());
-    return done;
+    return done.whenComplete((_, _) -> room.giveBack(charge.getAndSet(0)));
   }
 
   private void proceed() {
@@ -90,10 +106,13 @@ final class Transfer {
       after(request.send(packer.take()), _ -> done.complete(true));
       return;
     }
+    piece = Piece.of(List.of());
+    room.giveBack(charge.getAndSet(0));
     after(
         source.next(),
         next -> {
           lastPiece = next.isEmpty();
+          next.ifPresent(read -> charge.set(room.take(read.heapBytes())));
           piece = next.orElseGet(() -> Piece.of(List.of(soa)));
           proceed();
         });

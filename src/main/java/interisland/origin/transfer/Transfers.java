@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -43,6 +44,7 @@ public final class Transfers {
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
+  private final TransferRoom room = new TransferRoom(HeapBudget.PROCESS);
   private final ServedClients clients = new ServedClients();
 
   /**
@@ -114,7 +116,7 @@ public final class Transfers {
   }
 
   private CompletableFuture<?> send(KeyedRequest request, Zone zone, Transfer.Source source) {
-    return new Transfer(request, soa(zone), source, background).start();
+    return new Transfer(request, soa(zone), source, background, room).start();
   }
 
   private static CompletableFuture<?> sendSoa(KeyedRequest request, Zone zone) {

@@ -19,6 +19,11 @@ public final class HeapShare {
     this.limit = limit;
   }
 
+  /** What a record takes of the heap. */
+  public static long bytesOf(Rr record) {
+    return (long) record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES;
+  }
+
   public Lease lease() {
     return new Lease();
   }
@@ -31,7 +36,7 @@ public final class HeapShare {
 
     /** Counts a record, and refuses if the share is used up. */
     public void hold(Rr record) {
-      hold((long) record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES);
+      hold(bytesOf(record));
     }
 
     public void hold(long bytes) {

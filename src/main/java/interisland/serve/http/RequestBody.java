@@ -4,6 +4,8 @@ import static interisland.base.health.Refusal.invalid;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
+import interisland.base.heap.Share;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -24,6 +26,9 @@ import tools.jackson.core.JacksonException;
 final class RequestBody {
   /** JSON is held as bytes and as objects. */
   private static final int HELD_A_JSON_BYTE = 16;
+
+  private static final long ROOM = HeapBudget.PROCESS.bytesFor(Share.BODY);
+  private static final long JSON_ROOM = ROOM / 5;
 
   private static final int CHUNK_BYTES = 16 << 10;
 
@@ -117,6 +122,10 @@ final class RequestBody {
 
   /** The whole body. */
   byte[] bytes(int limit) throws IOException {
+    return bytes(limit, ROOM);
+  }
+
+  private byte[] bytes(int limit, long room) throws IOException {
     List<byte[]> chunks = new ArrayList<>();
     int length = 0;
     for (byte[] chunk = chunk(stream()); chunk.length > 0; chunk = chunk(stream())) {
@@ -124,6 +133,12 @@ final class RequestBody {
       if (length > limit) {
         throw new Refusal(
             Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
+      }
+      if (length > room) {
+        throw new Refusal(
+            Refusal.Reason.TOO_LARGE,
+            "a body of over %d bytes is too large for this node's heap of %d MiB"
+                .formatted(room, HeapBudget.PROCESS.heapBytes() >> 20));
       }
       share.add(2L * chunk.length);
       chunks.add(chunk);
@@ -153,7 +168,7 @@ final class RequestBody {
   /** The body as one JSON value. */
   <T> T read(Class<T> type, int limit) throws IOException {
     try {
-      byte[] json = bytes(limit);
+      byte[] json = bytes(limit, JSON_ROOM);
       share.add((long) HELD_A_JSON_BYTE * json.length);
       T value = Json.MAPPER.readValue(json, type);
       if (value == null) {
