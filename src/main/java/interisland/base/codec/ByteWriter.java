@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** Builds a compact binary value. Fixed-width integers are big-endian, so they sort as keys. */
 public final class ByteWriter {
+  private static final int KEPT_BYTES = 1 << 20;
+
   private byte[] bytes;
   private int size;
 
@@ -113,6 +115,16 @@ public final class ByteWriter {
 
   public void clear() {
     size = 0;
+  }
+
+  /**
+   * As {@link #clear}, for a writer that lives long: it lets go of an array that has grown large.
+   */
+  public void release() {
+    size = 0;
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[0];
+    }
   }
 
   public byte[] toBytes() {

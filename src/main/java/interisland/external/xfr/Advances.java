@@ -3,11 +3,13 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.heap.HeapBudget;
 import interisland.cluster.state.Command;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
+import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
@@ -62,6 +64,7 @@ record Advances(Source source, long beganAt) {
   private List<UpstreamCommand> parts(
       int serial, Delta delta, boolean current, @Nullable Zone ours) {
     boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
+    NameRoom.require(HeapBudget.PROCESS, ours, delta.adds());
     List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
     List<UpstreamCommand> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {

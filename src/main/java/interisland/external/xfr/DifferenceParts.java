@@ -1,9 +1,11 @@
 package interisland.external.xfr;
 
+import interisland.base.heap.HeapBudget;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
+import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.Pieces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,6 +65,7 @@ final class DifferenceParts implements Iterator<Pieces.Part> {
                 deletes.subList(deleted, deletes.size()), adds.subList(added, adds.size()));
       }
     }
+    NameRoom.require(HeapBudget.PROCESS, before, adds);
     ready.addAll(Pieces.cut(deletes, adds, before));
   }
 }

@@ -3,6 +3,7 @@ package interisland.origin.update;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -11,6 +12,7 @@ import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.Headroom;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.zone.Zone;
+import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayDeque;
@@ -48,7 +50,7 @@ public final class Updater {
    */
   private static final long HEAP_BYTES_A_BYTE = 5;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long HEAP_BYTES = HeapBudget.PROCESS.heapBytes();
 
   private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
 
@@ -81,15 +83,21 @@ public final class Updater {
     Jumps jumps = new Jumps();
     for (Transaction given : transactions) {
       Transaction transaction;
+      Zone recent;
+      boolean large;
+      long own;
       try {
         transaction = given.admitted();
+        recent = recent(transaction.zone());
+        large = transaction.bytes() > Pieces.BYTES;
+        own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
+        if (large || weight + own > Pieces.BYTES) {
+          NameRoom.require(HeapBudget.PROCESS, recent, transaction.adds());
+        }
       } catch (Refusal refusal) {
         stop = refusal;
         break;
       }
-      Zone recent = recent(transaction.zone());
-      boolean large = transaction.bytes() > Pieces.BYTES;
-      long own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
       large |=
           own > Pieces.BYTES
               && Pieces.cut(transaction.deletes(), transaction.adds(), recent).size() > 1;
@@ -184,6 +192,13 @@ public final class Updater {
     long weight = update.weight(recent(update.zone()));
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
+    }
+    if (weight > Pieces.BYTES) {
+      try {
+        NameRoom.require(HeapBudget.PROCESS, recent(update.zone()), update.additions());
+      } catch (Refusal refusal) {
+        return CompletableFuture.failedFuture(refusal);
+      }
     }
     ByteWriter out = new ByteWriter();
     if (message.getTSIG() != null) {

@@ -38,6 +38,7 @@ import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.registry.ZoneSettings;
+import interisland.replication.feed.subscribe.AgreedRoom;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
@@ -634,6 +635,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           new Retries(context).retry(registry().follow(origin));
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
+      case FeedCommand.SetNameRoom(long bytes) -> new AgreedRoom(context.store()).set(bytes);
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Convey _ -> {
         boolean signed = new Giving(context, registry()).sign(hiding);

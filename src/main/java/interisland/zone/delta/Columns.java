@@ -22,7 +22,7 @@ final class Columns {
     for (int column = 0; column < streams.length; column++) {
       if (streams[column].size() > 0) {
         writePlain(out, column, streams[column].array(), 0, streams[column].size());
-        streams[column].clear();
+        streams[column].release();
       }
     }
   }

@@ -153,7 +153,9 @@ public final class CopyCodec {
     Rr soa = Rr.read(in);
     Held empty = before(soa);
     records.accept(soa);
-    Edits edits = new ScriptReader(PackedColumns.unpack(in.raw(in.remaining()))).next(empty);
+    Edits edits =
+        new ScriptReader(PackedColumns.unpack(in.raw(in.remaining())), ScriptReader.ANY_NAME)
+            .next(empty);
     for (int edit = 0; edit < edits.count(); edit++) {
       Records.unpack(edits.owner(edit), edits.bytes(), edits.adds(edit), edits.end(edit))
           .forEach(records);

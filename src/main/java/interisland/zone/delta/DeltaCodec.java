@@ -27,6 +27,6 @@ public final class DeltaCodec {
   public static ScriptReader open(Scripted step) {
     Columns columns = new Columns();
     columns.append(step.script());
-    return new ScriptReader(columns.fields());
+    return new ScriptReader(columns.fields(), ScriptReader.ANY_NAME);
   }
 }

@@ -80,16 +80,17 @@ final class PackedColumns {
       throw new MalformedException("records are encoded in the unknown format " + format);
     }
     byte[][] fields = new byte[Column.COUNT][];
-    unpack(in, -1, fields);
+    unpack(in, -1, fields, ScriptReader.ANY_NAME);
     return fields;
   }
 
-  /** Reads the columns whose bits are set. */
-  static void unpack(ByteReader in, int present, byte[][] fields) {
-    var _ = Compression.run("a column does not decompress", () -> read(in, present, fields));
+  /** Reads the columns whose bits are set. Beside one large name, they may hold as much again. */
+  static void unpack(ByteReader in, int present, byte[][] fields, long nameRoom) {
+    var _ =
+        Compression.run("a column does not decompress", () -> read(in, present, fields, nameRoom));
   }
 
-  private static byte[][] read(ByteReader in, int present, byte[][] fields) {
+  private static byte[][] read(ByteReader in, int present, byte[][] fields, long nameRoom) {
     int room = MAX_BYTES;
     try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
       for (int column = 0; column < fields.length; column++) {
@@ -102,6 +103,9 @@ final class PackedColumns {
         }
         int length = (int) (header / 2);
         room -= length;
+        if (MAX_BYTES - room > 2 * nameRoom) {
+          throw ScriptReader.tooLarge("a name", nameRoom);
+        }
         fields[column] = header % 2 == 0 ? in.raw(length) : zstd.decompress(in.sized(), length);
       }
     }

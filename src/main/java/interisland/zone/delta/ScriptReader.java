@@ -3,6 +3,7 @@ package interisland.zone.delta;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -29,7 +30,11 @@ public final class ScriptReader {
 
   private static final int MAX_DATA_BYTES = 0xffff;
 
+  /** Room for the largest name that the format allows. */
+  static final long ANY_NAME = Integer.MAX_VALUE;
+
   private final byte[][] fields;
+  private final long nameRoom;
   private final ByteReader[] columns = new ByteReader[Column.COUNT];
   private final int[] scriptStarts = new int[Column.COUNT];
   private final Tags tags;
@@ -44,7 +49,8 @@ public final class ScriptReader {
   private long bytesRead;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  ScriptReader(byte[][] fields) {
+  ScriptReader(byte[][] fields, long nameRoom) {
+    this.nameRoom = nameRoom;
     this.fields = fields;
     Arrays.setAll(columns, column -> new ByteReader(fields[column]));
     tags = new Tags(column -> new ByteReader(fields[column.ordinal()]));
@@ -152,6 +158,7 @@ public final class ScriptReader {
     int edit = edits.count();
     edits.beginAdds(deletes, count);
     guesses.start(edit);
+    long nameBytes = edits.bytesBefore(edit);
     for (int i = 0; i < count; i++) {
       guesses.next();
       int kind = in(Column.KIND).u8();
@@ -161,12 +168,27 @@ public final class ScriptReader {
       data(held, edit, kind, type);
       Records.putHeader(edits.bytes(), at, type, ttl, edits.size() - at - Records.HEADER_BYTES);
       guesses.saw(at);
+      nameBytes += edits.size() - at + edits.deletes(edit) - edits.name(edit);
+      // An origin with the same room may pass it a little, by updates that it takes at once.
+      if (nameBytes > nameRoom + nameRoom / 8) {
+        throw tooLarge(edits.owner(edit).toString(), nameRoom);
+      }
     }
     edits.endEdit();
     if (edits.deletes(edit) == edits.end(edit)) {
       throw new MalformedException(
           "a transaction names " + edits.owner(edit) + " and leaves it as it is");
     }
+  }
+
+  static Refusal tooLarge(String name, long nameRoom) {
+    return new Refusal(
+        Refusal.Reason.TOO_LARGE,
+        "a transaction takes "
+            + name
+            + " past "
+            + (nameRoom >> 10)
+            + " KiB, which is too large for the heap here; give this island's gateways more memory");
   }
 
   private void data(Held held, int edit, int kind, int type) {

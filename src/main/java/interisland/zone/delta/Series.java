@@ -62,7 +62,15 @@ public final class Series {
 
   /** Unpacks the next segment. A series that has thrown is closed. */
   public ScriptReader open(byte[] segment) {
-    return new ScriptReader(unpack(segment));
+    return open(segment, ScriptReader.ANY_NAME);
+  }
+
+  /**
+   * As {@link #open(byte[])}, for a reader that refuses to make a name larger than {@code
+   * nameRoom}. That refusal leaves the series open.
+   */
+  public ScriptReader open(byte[] segment, long nameRoom) {
+    return new ScriptReader(unpack(segment, nameRoom), nameRoom);
   }
 
   /** Whether a segment is the first of its series. */
@@ -169,10 +177,10 @@ public final class Series {
     }
   }
 
-  byte[][] unpack(byte[] segment) {
+  byte[][] unpack(byte[] segment, long nameRoom) {
     ByteReader in = new ByteReader(segment);
     byte[][] fields = readModelled(in);
-    PackedColumns.unpack(in, in.count((1 << Column.COUNT) - 1), fields);
+    PackedColumns.unpack(in, in.count((1 << Column.COUNT) - 1), fields, nameRoom);
     return fields;
   }
 

@@ -96,6 +96,7 @@ final class Steps {
     int records = run.add(step.array(), deltaAt, step.size(), advance != 0);
     if (advance == 0) {
       pieces.add(new History.Piece(run.sequence() + 1, openPieces++, step.toBytes()));
+      step.release();
       openEdits += records;
       openBytes += edits.recordBytes();
       return;
@@ -105,6 +106,7 @@ final class Steps {
     if (surcharge > (long) LEAST_SURCHARGE * step.size()) {
       surcharges.put(run.sequence(), surcharge);
     }
+    step.release();
     regular &= advance == 1;
     soa = edits.soa();
     if (openPieces > 0) {

@@ -101,7 +101,9 @@ final class Workbench {
   /** The start of {@link Step#stored}, which is that script. Its delta is to follow. */
   ByteWriter newStep() {
     step.clear();
-    return step.sized(script.array(), 0, script.size());
+    step.sized(script.array(), 0, script.size());
+    script.release();
+    return step;
   }
 
   /** Refuses what {@link #put} would, and changes nothing. */
@@ -109,6 +111,7 @@ final class Workbench {
     for (int edit = 0; edit < edits.count(); edit++) {
       workOut(revision, edits, edit);
     }
+    after.release();
   }
 
   void put(Revision revision, Edits edits) {
@@ -123,6 +126,7 @@ final class Workbench {
               after.array(),
               after.size());
     }
+    after.release();
   }
 
   /** Seeks the name, and leaves what it is to own in {@link #after}. */

@@ -29,8 +29,8 @@ class SeriesTest {
       byte[] packed = writer.pack(columns.fields(), left > 0);
       Series restarted = new Series();
       lessons.forEach(restarted::learn);
-      assertThat(reader.unpack(packed)).isDeepEqualTo(columns.fields());
-      assertThat(restarted.unpack(packed)).isDeepEqualTo(columns.fields());
+      assertThat(reader.unpack(packed, ScriptReader.ANY_NAME)).isDeepEqualTo(columns.fields());
+      assertThat(restarted.unpack(packed, ScriptReader.ANY_NAME)).isDeepEqualTo(columns.fields());
       lessons.add(Series.lesson(packed));
     }
     assertThat(List.of(writer, reader)).noneMatch(Series::isOpen);
@@ -52,7 +52,7 @@ class SeriesTest {
     byte[] packed = writer.pack(draw.segment().fields(), true);
     packed[draw.random.nextInt(packed.length)] = (byte) draw.random.nextInt();
     try {
-      assertThat(reader.unpack(packed).length).isEqualTo(Column.COUNT);
+      assertThat(reader.unpack(packed, ScriptReader.ANY_NAME).length).isEqualTo(Column.COUNT);
     } catch (MalformedException e) {
       assertThat(e).message().isNotBlank();
     }
@@ -68,7 +68,8 @@ class SeriesTest {
     assertThat(segments).hasSize(Series.MAX_SEGMENTS);
     Series reader = new Series();
     reader.learn(segments.getFirst());
-    assertThatThrownBy(() -> reader.unpack(segments.get(2))).hasMessageContaining("not follow");
+    assertThatThrownBy(() -> reader.unpack(segments.get(2), ScriptReader.ANY_NAME))
+        .hasMessageContaining("not follow");
   }
 
   @Test

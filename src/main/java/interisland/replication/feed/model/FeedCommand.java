@@ -93,6 +93,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tries again the transactions at which an origin's zones have stopped. */
   record RetryStopped(String origin) implements FeedCommand {}
 
+  /** The leader's: says how large a name may grow here by a feed's transactions. */
+  record SetNameRoom(long bytes) implements FeedCommand {}
+
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}
 

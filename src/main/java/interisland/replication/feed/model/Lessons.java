@@ -1,5 +1,6 @@
 package interisland.replication.feed.model;
 
+import interisland.base.health.Refusal;
 import interisland.base.store.Store;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.delta.ScriptReader;
@@ -23,8 +24,11 @@ public final class Lessons {
     this.origin = origin;
   }
 
-  /** Opens a segment for reading. One that cannot be read ends its series. */
-  public ScriptReader open(byte[] segment) {
+  /**
+   * Opens a segment for reading. One that cannot be read ends its series, unless it is only too
+   * large for {@code nameRoom}.
+   */
+  public ScriptReader open(byte[] segment, long nameRoom) {
     if (Series.begins(segment)) {
       drop();
     }
@@ -32,9 +36,12 @@ public final class Lessons {
     series = reading;
     boolean goesOn = false;
     try {
-      ScriptReader scripts = reading.open(segment);
+      ScriptReader scripts = reading.open(segment, nameRoom);
       goesOn = reading.isOpen();
       return scripts;
+    } catch (Refusal tooLarge) {
+      goesOn = reading.isOpen();
+      throw tooLarge;
     } finally {
       if (goesOn) {
         store.put(key(reading.length() - 1), Series.lesson(segment));

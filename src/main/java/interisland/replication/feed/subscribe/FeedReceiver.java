@@ -159,7 +159,7 @@ public final class FeedReceiver {
    * step's seal has been checked.
    */
   private void piece(Feed feed, FeedMessage.Piece piece) {
-    ScriptReader encoded = feed.lessons.open(piece.encoded());
+    ScriptReader encoded = open(feed, piece.encoded());
     Zone zone = feed.held(piece.id());
     if (zone == null) {
       throw new MalformedException("a piece of a transaction names a zone that is not held");
@@ -174,9 +174,13 @@ public final class FeedReceiver {
     ledger.stage(draft);
   }
 
+  private ScriptReader open(Feed feed, byte[] encoded) {
+    return feed.lessons.open(encoded, new AgreedRoom(context.store()).bytes());
+  }
+
   private void segment(Feed feed, FeedMessage.Segment segment, Function<Name, Draft> drafting) {
     Map<Long, Draft> drafts = new HashMap<>();
-    ScriptReader encoded = feed.lessons.open(segment.encoded());
+    ScriptReader encoded = open(feed, segment.encoded());
     for (FeedMessage.Run run : FeedMessage.items(segment.groups()).toList()) {
       Zone zone = feed.held(run.id());
       if (zone == null || run.transactions() == 0 || drafts.containsKey(run.id())) {

@@ -130,7 +130,9 @@ public final class Inbox {
       feed.lanes.unpark(parked(feed, lane, number).length);
       context.store().delete(key(feed, lane, number));
     }
-    apply(feed, lane, message.toBytes());
+    byte[] whole = message.toBytes();
+    message.release();
+    apply(feed, lane, whole);
     lookAhead(feed);
   }
 

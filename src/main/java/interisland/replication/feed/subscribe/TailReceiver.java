@@ -19,8 +19,8 @@ import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
-import interisland.zone.delta.DeltaCodec;
 import interisland.zone.delta.ScriptReader;
+import interisland.zone.delta.Series;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
@@ -145,7 +145,8 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       return true; // a piece was lost, and the next question starts afresh
     }
     try {
-      ScriptReader encoded = DeltaCodec.open(part.encoded());
+      ScriptReader encoded =
+          new Series().open(part.encoded(), new AgreedRoom(context.store()).bytes());
       if (part.transactions() == 0) {
         draft.applyEncodedPiece(encoded);
       } else {

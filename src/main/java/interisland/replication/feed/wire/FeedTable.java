@@ -38,6 +38,7 @@ public enum FeedTable {
   FIRST_COPIES(81),
   TAIL_MESSAGES(82),
   REPLY_TIMES(90),
+  NAME_ROOM(97),
   TAIL_STEPS(Keyspace.FILED + 21),
   DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);

@@ -1,0 +1,93 @@
+package interisland.node.recovery;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.tools.lab.Shell;
+import java.util.Base64;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A gateway of 256 MiB takes or refuses what is within the limits, and goes on answering. */
+class SmallMachineIT {
+  private final Random random = new Random(1);
+
+  @Test
+  void aNameGrowsUntilTheHeapIsTooSmallAndIsThenRefused() throws Exception {
+    try (Drill drill = Drill.alone("small-name", 1)) {
+      restart(drill, "earth", "256m");
+      assertThatThrownBy(() -> addText(drill, 900)).hasMessageContaining("this node's heap");
+      addText(drill, 420);
+      addText(drill, 1);
+      assertThatThrownBy(() -> addText(drill, 100)).hasMessageContaining("this node's heap");
+      restart(drill, "earth", "256m");
+      drill.await("earth-1", "keys.earth.", "nodata");
+    }
+  }
+
+  @Test
+  void bodiesThatTheHeapCannotHoldAreRefused() throws Exception {
+    try (Drill drill = Drill.alone("small-bodies", 1)) {
+      restart(drill, "earth", "256m");
+      byte[] blanks = " \n".repeat(25_000_000).getBytes(US_ASCII);
+      for (String path : new String[] {"zones/add?zone=shop.earth.", "plan"}) {
+        assertThatThrownBy(() -> drill.client("earth-1").post("/v1/admin/" + path, blanks))
+            .hasMessageContaining("this node's heap");
+      }
+      drill.await("earth-1", "absent.earth.", "nxdomain");
+    }
+  }
+
+  @Test
+  void aSubscriberStopsTheZoneOfTooLargeANameUntilItHasTheMemory() throws Exception {
+    try (Drill drill = Drill.up("small-subscriber", 1, 1)) {
+      restart(drill, "earth", "2g");
+      restart(drill, "tharsis", "256m");
+      addText(drill, 500);
+      drill.await("tharsis-1", "keys.earth.", "nodata");
+      addText(drill, 1100);
+      drill.add("earth-1", "later.earth.");
+      drill.awaitAlarm("tharsis-1", "zone-stopped");
+      assertThat(drill.alarms("tharsis-1")).contains("too large for the heap");
+      restart(drill, "tharsis", "256m");
+
+      restart(drill, "tharsis", "2g");
+      drill.await("tharsis-1", "later.earth.", "ok");
+    }
+  }
+
+  /** Adds so many records of 10 kB to one name. */
+  private void addText(Drill drill, int count) throws Exception {
+    String records =
+        Stream.generate(() -> Stream.generate(this::word).limit(40).collect(joining(" ")))
+            .limit(count)
+            .map(text -> "\"keys.earth. 60 IN TXT " + text + "\"")
+            .collect(joining(","));
+    String update = "{\"zone\": \"earth.\", \"add\": [" + records + "]}\n";
+    drill.client("earth-1").post("/v1/updates", update.getBytes(US_ASCII));
+  }
+
+  private String word() {
+    byte[] bytes = new byte[186];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private static void restart(Drill drill, String island, String memory) throws Exception {
+    drill.kill(island + "-1");
+    Shell.run(
+            "env",
+            "INTERISLAND_JAVA_OPTIONS=-XX:MaxRAM=" + memory,
+            Shell.LAUNCHER,
+            "lab",
+            "start",
+            island + "-1",
+            "--dir",
+            drill.lab().lab().folder())
+        .ok();
+    drill.await(island + "-1", "absent." + island + ".", "nxdomain");
+  }
+}
