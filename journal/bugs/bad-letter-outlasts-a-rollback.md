@@ -11,3 +11,7 @@ Known bug KO21. Found by the simulation, in seed 5119747.
 **Test.** `TallyTest.noMessageIsJoinedFromTheFragmentsOfBothBranches`, which fails without the fix. So does `theAlarmForAMessageThatCannotBeReadEndsWithItsStream`.
 
 **Still open.** If each branch loses the very fragments that the other delivers, the joined message is read before the hashes meet: `joined-message-is-read`, in `TallyTest`. That needs a check inside each message.
+
+## What an independent check then tried
+
+An independent check read the change, and sent messages of many fragments through loss, kills and upgrades. No stream stopped, and no `bad-letter` was seen. It did not produce a message joined from two branches on real processes.

@@ -20,3 +20,7 @@ Known bug KW2. Found by the simulation, in seeds 5104074 and 4002322.
 **Cost.** A name in each offer.
 
 **What remains.** A party at 0.5 keeps the rival that it heard first. By reading, a tie also stays if the rivals are parts of two orders that begin with different subjects.
+
+## What an independent check then tried
+
+An independent check moved a suffix in a federation of this version and 0.5.0, with either as the authority. All four parties recorded the same islands for its title. The rules for rival deeds and statements were only read.

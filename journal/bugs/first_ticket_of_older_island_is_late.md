@@ -12,3 +12,7 @@ Adding a round trip to every ticket before a first contact would have made the u
 **Test.** `FirstContactTest.aRequestIsReadAtOnceThoughAnEarlierMessageIsOlderThanItsReader`, which fails without the fix.
 
 **What remains.** A request that was itself written before its reader was formed still takes a round trip more, and so do those behind it.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The answer came 0.7 s after the ticket's time, on a round trip of 8 s.

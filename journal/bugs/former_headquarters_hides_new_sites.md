@@ -11,3 +11,7 @@ Script: `former_headquarters_hides_new_sites`. Found by the independent checks o
 **Test.** `FleetOrdersTest.aFormerHeadquartersEndsNoArea`, which fails without the fix.
 
 **Cost.** A site that changes its headquarters begins a new life, and is briefed in full.
+
+## What an independent check then tried
+
+An independent check ran the script, and again with the site cut off while its link was moved. Both times it resolved a new site of its new headquarters.

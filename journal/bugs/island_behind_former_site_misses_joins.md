@@ -11,3 +11,7 @@ Script: `island_behind_former_site_misses_joins`. Found by the independent check
 **Test.** `FleetOrdersTest.anIslandBehindAFormerSiteHearsOfAJoinThatARetiredKeySigned`, which fails without the fix. `JoinsTest` draws such islands.
 
 **Cost.** The log crosses a former site's link once or twice, also once after the upgrade.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also put an island behind a site, with only headquarters or only the sites upgraded, and then gave joins, a removal, a move and a key rotation under 10% loss. The island listed the same parties as headquarters.

@@ -9,3 +9,7 @@ Script: `island_behind_paused_former_site_misses_joins`. Found by the independen
 **Fix.** The same.
 
 **Test.** `JoinsTest`, in which no party is ever found silent. Without the fixes, 35 of its 100 seeds fail.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also produced the fault at 0.5.0 and then upgraded every party. The island then resolved the site that it had missed, with no order.

@@ -13,3 +13,7 @@ Script: `later_authority_reuses_removed_sites_number`. Found by the independent 
 **Cost.** One line of an export for each removed party.
 
 **Rejected.** A table of its own in the export, since a party at 0.5 refuses a file with an unknown table.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A number that 0.5.0 had retired became a mark after the upgrade, and was not given out. An island at 0.5.0 was formed from an export with such a mark, and worked.

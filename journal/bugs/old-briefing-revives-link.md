@@ -9,3 +9,7 @@ A lead from reading 0.5.0, with no script. A test showed it.
 **Fix.** It now gives the plan's version, and a site with a later plan takes no link that this left out.
 
 **Test.** `FleetOrdersTest.aBriefingThatIsReadAgainRevivesNoLink`, which fails without the fix.
+
+## What an independent check then tried
+
+An independent check read the change. Briefings worked in both directions between this version and 0.5.0. It did not have an old briefing read again on real processes.

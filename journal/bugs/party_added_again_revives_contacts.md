@@ -11,3 +11,7 @@ Script: `party_added_again_revives_contacts`. Found by the independent checks of
 **Test.** `FleetOrdersTest.aPartyThatIsAddedAgainHasNoContacts`, which fails without the fix.
 
 **Cost.** Undoing a removal takes a plan too.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also undid a running site's removal by the manual's steps. The link worked again, but the site's feed stood still, as it does at 0.5.0: `site_added_again_stays_behind`.

@@ -9,3 +9,7 @@ Script: `reused_number_from_second_authority_hides_island`. Found by the indepen
 **Fix.** The same.
 
 **Test.** `FleetOrdersTest.aRemovedPartysNumberGoesToNoOther`, which fails without the fix. It gives the order at the second authority.
+
+## What an independent check then tried
+
+An independent check ran the script. The second authority refused the number, and named a free one.

@@ -11,3 +11,7 @@ Script: `reused_number_hides_new_island_from_site`. Found by the independent che
 **Test.** `FleetOrdersTest.aRemovedPartysNumberGoesToNoOther`, which fails without the fix.
 
 **Cost.** A script that gave such a number is refused, and told a free one.
+
+## What an independent check then tried
+
+An independent check ran the script, and the number was refused. A removed site could still be entered again under its own number.

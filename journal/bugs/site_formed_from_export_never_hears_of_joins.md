@@ -11,3 +11,7 @@ Script: `site_formed_from_export_never_hears_of_joins`. Found by the independent
 **Test.** `FleetOrdersTest.aSiteThatIsFormedFromAnExportMissesTheNamesOfLaterSites`, which fails without the fix.
 
 **Cost.** At most one more briefing for a new site.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A site that had been formed from an export at 0.5.0 still refused the names of a site that joined after the upgrade: `upgrade_leaves_site_from_export_unbriefed`.

@@ -10,4 +10,8 @@ Script: `site_list_hides_sites_that_have_not_adopted`. Found by the independent 
 
 **Test.** `FleetOperatorTest.aSiteThatHasNotAdoptedARestoreIsBehind`, which fails without the fix.
 
-**Still open.** A site that lacks only changes to fetched names is not counted: `site-list-ignores-fetched-names`, in the same class. Counting unacknowledged replies did not help, since none is written for a silent site.
+A site that lacked only changes to fetched names was [counted later](site-list-ignores-fetched-names.md).
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A site that held the zone only name by name was also listed as behind before it adopted.

@@ -11,3 +11,7 @@ Script: `site_under_another_islands_suffix_cannot_form`. Found by the independen
 **Test.** `FleetOrdersTest.aSiteIsRefusedASuffixThatAnotherIslandMustSignOver`, which fails without the fix. `DirectoryIT` gives the command.
 
 **A failed attempt.** The refusal was first in the replicated command. `UnknownSitesTest` adds such a site and forms it after the deed, which is sound, so the route makes the check.
+
+## What an independent check then tried
+
+An independent check gave suffixes under an island, under a site and equal to a site's, and each was refused. The advice in the refusal worked with the same output folder. A site at one of headquarters' own zones was formed, and awaited that zone.

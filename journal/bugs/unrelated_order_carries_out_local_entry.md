@@ -11,3 +11,7 @@ Script: `unrelated_order_carries_out_local_entry`. Found by the independent chec
 **Test.** `FleetOrdersTest.anOrderCarriesOutALocalEntryOnlyIfItStatesIt`, which fails without the fix.
 
 **A wrong guess.** `party add` with an unchanged entry stated nothing, and had worked only through this fault. The first fix so broke the remedy for `suffix-unoffered`, and the test showed it.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. Ordinary moves still took place, from the authority and from another island.

@@ -2,15 +2,18 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.Federation;
 import interisland.node.admin.SiteStatus;
 import interisland.replication.feed.model.FeedCommand;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the operator of a headquarters orders, and is told. */
 class FleetOperatorTest {
@@ -32,6 +35,40 @@ class FleetOperatorTest {
   }
 
   @Test
+  void aDismissedSiteIsBehindUntilItIsBack() {
+    world.run(40_000);
+    Fleet.gateway(site).kill();
+    world.run(5000);
+    fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+    fleet.order(hq, new FeedCommand.Dismiss(site.name()));
+    world.run(60_000);
+    assertThat(sites())
+        .filteredOn(each -> each.behindSince() != null)
+        .extracting(SiteStatus::site)
+        .containsExactly(site.name());
+
+    Fleet.gateway(site).start();
+    world.run(120_000);
+    assertThat(sites()).allMatch(each -> each.behindSince() == null);
+  }
+
+  @Test
+  void aRunningSiteThatIsRemovedAndAddedAgainSubscribesAgain() {
+    world.run(40_000);
+    Federation before = fleet.leader().gateway().island().directory().federation();
+    var entry = new Federation(List.of(before.party(site.name())), List.of());
+    fleet.order(hq, new DirectoryCommand.Remove(site.name(), false));
+    world.run(2000);
+    fleet.order(hq, new DirectoryCommand.Introduce(entry, false, false));
+    world.run(2000);
+    fleet.order(hq, new DirectoryCommand.SetPlan(before.contacts(), false));
+    fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+    world.run(60_000);
+
+    assertThat(fleet.isCurrent(site)).isTrue();
+  }
+
+  @Test
   void aSiteThatHasNotAdoptedARestoreIsBehind() {
     fleet.edit(fleet.leader(), Fleet.SHARED, 1);
     world.run(40_000);
@@ -46,22 +83,21 @@ class FleetOperatorTest {
     assertThat(sites()).hasSize(2).allMatch(each -> each.behindSince() != null);
   }
 
-  @Test
-  @KnownBug("site-list-ignores-fetched-names")
-  void soIsASilentSiteThatLacksAChangeToAFetchedName() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 600_000})
+  void soIsASilentSiteThatLacksAChangeToAFetchedName(long awayMs) {
     world.run(40_000);
     IntStream.range(0, 10)
         .forEach(host -> fleet.clients.ask(Fleet.gateway(site), Fleet.ON_DEMAND, host));
     world.run(40_000);
     fleet.cutOff(site, true);
-    world.run(600_000);
+    world.run(awayMs);
     assertThat(sites()).allMatch(each -> each.behindSince() == null);
 
     fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
-    world.run(60_000);
+    world.run(660_000 - awayMs);
 
     assertThat(sites())
-        .as("site-list-ignores-fetched-names")
         .filteredOn(each -> each.behindSince() != null)
         .extracting(SiteStatus::site)
         .containsExactly(site.name());

@@ -56,8 +56,18 @@ final class Briefings {
     NavigableSet<String> owedTopics = new TreeSet<>();
     NavigableSet<Name> owedAnswers = new TreeSet<>();
 
+    /** False in a row of format 5, which never briefed a site that was formed from an export. */
+    boolean vetted;
+
+    boolean isOwedAll() {
+      return owedAll || (!vetted && !complete);
+    }
+
     boolean isOwed() {
-      return owedAll || (complete && !hasLog) || !owedTopics.isEmpty() || !owedAnswers.isEmpty();
+      return isOwedAll()
+          || (complete && !hasLog)
+          || !owedTopics.isEmpty()
+          || !owedAnswers.isEmpty();
     }
 
     Stream<String> wished(FleetIndex index) {
@@ -178,6 +188,7 @@ final class Briefings {
   void open(String site) {
     Account account = new Account();
     account.site = site;
+    account.vetted = true;
     save(account);
   }
 
@@ -263,10 +274,10 @@ final class Briefings {
     Federation part =
         account.complete
             ? index.federation
-            : account.owedAll
+            : account.isOwedAll()
                 ? index.excerpt(party, account.topics).withExcerpt(null)
                 : index.only(account.owedTopics);
-    List<Name> answered = List.copyOf(account.owedAll ? account.names : account.owedAnswers);
+    List<Name> answered = List.copyOf(account.isOwedAll() ? account.names : account.owedAnswers);
     log.append(
         new Aside.Briefing(
             part,
@@ -280,6 +291,7 @@ final class Briefings {
     account.hasLog = account.complete;
     List<String> told = List.copyOf(account.owedTopics);
     account.owedAll = false;
+    account.vetted = true;
     account.owedTopics.clear();
     account.owedAnswers.clear();
     save(account);

@@ -70,7 +70,25 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
       List<Long> settled,
       long pulse,
       @Nullable Tallies tallies)
-      implements Body {}
+      implements Body {
+    private static final int MAX_BYTES_PER_CHANNEL = 200;
+
+    /** What fits one packet. The channels share the room that the other fields leave. */
+    static Ack of(PeerStreams them) {
+      int room = StreamState.PIECE_BYTES - new StreamFrame(0, 0, 0, of(them, 0)).toBytes().length;
+      int share = room / StreamState.CHANNELS.size() - 1; // its length may take a second byte
+      return of(them, Math.min(share, MAX_BYTES_PER_CHANNEL));
+    }
+
+    private static Ack of(PeerStreams them, int bytesPerChannel) {
+      return new Ack(
+          them.incomingRenewed,
+          them.channels.stream().map(each -> each.received.toBytes(bytesPerChannel)).toList(),
+          them.channels.stream().map(PeerStreams.Streams::settled).toList(),
+          them.pulses.heard,
+          Tallies.of(them));
+    }
+  }
 
   /**
    * By the sender's clock, it was not written before this. An epoch is the time of its beginning.

@@ -55,7 +55,6 @@ final class StreamState {
 
   static final int MAX_MESSAGE_FRAGMENTS =
       1 + Math.ceilDiv(Transport.MAX_MESSAGE_BYTES, Multicast.PIECE_BYTES);
-  private static final int ACK_BYTES_PER_CHANNEL = 200;
 
   /** What comes on these may be answered with an {@link Echo} before any acknowledgement is. */
   private static final Set<Transport.Channel> ASKING =
@@ -222,16 +221,7 @@ final class StreamState {
       announceRestart(them);
     }
     them.owesAck = false;
-    List<byte[]> channels =
-        them.channels.stream().map(each -> each.received.toBytes(ACK_BYTES_PER_CHANNEL)).toList();
-    List<Long> settled = them.channels.stream().map(PeerStreams.Streams::settled).toList();
-    post(
-        them,
-        ACK_PRIORITY,
-        false,
-        0,
-        new StreamFrame.Ack(
-            them.incomingRenewed, channels, settled, them.pulses.heard, Tallies.of(them)));
+    post(them, ACK_PRIORITY, false, 0, StreamFrame.Ack.of(them));
   }
 
   /** Takes a packet for this island, which may hold anything. */

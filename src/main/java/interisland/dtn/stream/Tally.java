@@ -10,20 +10,23 @@ import org.jspecify.annotations.Nullable;
  * gone back in time uses fragment numbers twice, and only this shows that the ends differ.
  *
  * @param sum of a checksum of each message and its place
- * @param whole whether that began with the stream. Format 5 kept none
- * @param lead by how much our sum exceeds the other end's, once learnt, if either is not whole
+ * @param since the fragment at which that began. It is 0 unless the stream began in format 5
+ * @param lead by how much our sum exceeds the other end's, once learnt, if they began apart
  */
 record Tally(
-    int sum, boolean whole, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer lead) {
+    int sum, long since, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer lead) {
   /** An end's tally once it had written or read so many fragments. */
-  record Reading(long fragments, int sum, boolean whole) {
+  record Reading(long fragments, int sum, long since) {
     static Reading read(ByteReader in) {
       long packed = in.varint();
-      return new Reading(packed >>> 1, in.u32(), (packed & 1) != 0);
+      return new Reading(packed >>> 1, in.u32(), (packed & 1) == 0 ? 0 : in.varint());
     }
 
     void write(ByteWriter out) {
-      out.varint(fragments << 1 | (whole ? 1 : 0)).u32(sum);
+      out.varint(fragments << 1 | (since == 0 ? 0 : 1)).u32(sum);
+      if (since != 0) {
+        out.varint(since);
+      }
     }
   }
 
@@ -31,19 +34,19 @@ record Tally(
   static Tally add(@Nullable Tally before, long first, byte[]... parts) {
     int term = Outgoing.checksum(parts) * (int) (2 * first + 1);
     return before == null
-        ? new Tally(term, first == 0, null)
-        : new Tally(before.sum + term, before.whole, before.lead);
+        ? new Tally(term, first, null)
+        : new Tally(before.sum + term, before.since, before.lead);
   }
 
   Reading at(long fragments) {
-    return new Reading(fragments, sum, whole);
+    return new Reading(fragments, sum, since);
   }
 
   /** This tally once it has met the other end's of the same place, or null if the ends differ. */
   @Nullable Tally meet(Reading theirs) {
     int found = sum - theirs.sum;
-    if (lead == null && !(whole && theirs.whole)) {
-      return new Tally(sum, whole, found);
+    if (lead == null && since != theirs.since) {
+      return new Tally(sum, since, found);
     }
     return found == (lead == null ? 0 : lead) ? this : null;
   }

@@ -1,6 +1,7 @@
 package interisland.node.admin;
 
 import interisland.dtn.stream.StreamTransport;
+import interisland.dtn.stream.Transport;
 import interisland.federation.Party;
 import interisland.federation.plan.Plan;
 import interisland.node.gateway.Island;
@@ -56,7 +57,7 @@ public record SiteStatus(
                 transport.heardAt(name),
                 Stream.concat(
                         its.stream().flatMap(each -> Stream.ofNullable(each.behindSince())),
-                        unheardRestore(island, name))
+                        otherLags(island, name))
                     .min(Long::compare)
                     .orElse(null),
                 its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
@@ -67,9 +68,20 @@ public record SiteStatus(
     return sites;
   }
 
-  /** The time of a restore since which the site has not been heard. That forgets its feeds. */
-  private static Stream<Long> unheardRestore(Island island, String site) {
-    long heardAt = island.transport().heardAt(site);
-    return Stream.of(island.state().epoch()).filter(epoch -> heardAt != 0 && heardAt < epoch);
+  /**
+   * Since when a site has lacked what no feed shows. A restore or a dismissal forgets its feeds
+   * until it is heard. Changes to its fetched names are dated by its last message.
+   */
+  private static Stream<Long> otherLags(Island island, String site) {
+    StreamTransport transport = island.transport();
+    long heardAt = transport.heardAt(site);
+    boolean lacksNames =
+        island.partials().owesChanges(site)
+            || (transport.silent().contains(site)
+                && transport.unacknowledgedSince(site, Transport.Channel.REPLY).isPresent());
+    long restoredAt = heardAt == 0 ? 0 : island.state().epoch();
+    return Stream.concat(
+        Stream.of(restoredAt, island.feeds().dismissedAt(site)).filter(time -> heardAt < time),
+        Stream.of(heardAt).filter(_ -> lacksNames));
   }
 }

@@ -5,8 +5,8 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Partings;
+import interisland.replication.feed.registry.EndedSessions;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.subscribe.TailReceiver;
@@ -123,15 +123,8 @@ final class FeedOrders {
           island + " takes no feed from this island: dismiss it at its upstream");
     }
     for (Feed feed : feeds) {
-      FeedSubscriber.State state = Objects.requireNonNull(feed.subscribers.get(island)).state;
-      if (!state.suspended) {
-        registry
-            .get()
-            .settings
-            .orphans
-            .add(new Registry.Orphan(island, feed.origin, state.session));
-      }
-      feed.dropSubscriber(island);
+      new EndedSessions(context, registry.get())
+          .dismiss(feed, Objects.requireNonNull(feed.subscribers.get(island)));
       registry.get().changed(feed.origin);
     }
   }

@@ -30,6 +30,7 @@ import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Publisher;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
+import interisland.replication.feed.registry.EndedSessions;
 import interisland.replication.feed.registry.Heartbeats;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
@@ -554,6 +555,11 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   public FeedStatus status() {
     return inspector.status(registry());
+  }
+
+  /** See {@link EndedSessions#dismissedAt}. */
+  public long dismissedAt(String island) {
+    return new EndedSessions(context, registry()).dismissedAt(island);
   }
 
   /** What adopting the origin would lose here. It changes nothing. */

@@ -420,6 +420,11 @@ public final class Partials implements StateModule<PartialCommand> {
     return AwaitedName.read(asking.find(island), from, limit);
   }
 
+  /** See {@link Subscriptions#owesChanges}. */
+  public boolean owesChanges(String island) {
+    return subscriptions.owesChanges(island);
+  }
+
   /** How many names are held on demand, or outstanding. */
   public long names() {
     return holdings.count.get();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.KnownBug;
+import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.federation.Federation;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,25 @@ class FleetOrdersTest {
   void aSiteThatIsFormedFromAnExportMissesTheNamesOfLaterSites() {
     all.addSite("hq", "shop");
     all.start("shop", all.known("hq"));
+    all.settle();
+    addSite("hq", "depot");
+
+    assertThat(all.at("shop").areas()).containsExactly(Name.of("fleet."));
+  }
+
+  @Test
+  void soDoesOneThatFormat5LeftUnbriefed() {
+    var store = all.replica("hq").state.store();
+    byte[] account = Keyspace.DIRECTORY.key(14).text("shop").toBytes();
+    all.addSite("hq", "shop");
+    store.delete(account);
+    all.at("hq").reload();
+    all.start("shop", all.known("hq"));
+    all.settle();
+    assertThat(all.known("shop").excerpt()).isNull();
+
+    store.put(account, Cbor.encode(Map.of("site", "shop")));
+    all.at("hq").reload();
     all.settle();
     addSite("hq", "depot");
 

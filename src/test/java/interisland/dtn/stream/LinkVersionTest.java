@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dtn.bundle.Bundle;
+import interisland.dtn.link.Packet;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;
@@ -101,5 +102,43 @@ class LinkVersionTest {
     byte[] known =
         new StreamFrame(1, 2, 3, new StreamFrame.Ack(false, channels, settled, 9, null)).toBytes();
     assertThat(StreamFrame.read(Arrays.copyOf(known, known.length + 5)).toBytes()).isEqualTo(known);
+  }
+
+  @Test
+  void soIsWhatFollowsItsTallies() {
+    StreamFrame.Ack ack = ackFullOfGaps();
+    byte[] known = new StreamFrame(1, 2, 3, ack).toBytes();
+    StreamFrame read = StreamFrame.read(new ByteWriter().raw(known).u32(-1).toBytes());
+
+    assertThat(((StreamFrame.Ack) read.body()).tallies()).isNotNull().isEqualTo(ack.tallies());
+    assertThat(read.toBytes()).isEqualTo(known);
+  }
+
+  @Test
+  void anAcknowledgementWithTalliesFitsAPacket() {
+    long now = space.clock.now();
+    byte[] frame = new StreamFrame(now, now, now, ackFullOfGaps()).toBytes();
+    byte[] sealed = space.keyring("a").seal("b", StreamFrame.context(), frame);
+
+    assertThat(
+            new Packet(1L << 31, 1L << 31, Packet.ACK_PRIORITY, false, 0, sealed).toBytes().length)
+        .isLessThanOrEqualTo(Packet.MAX_BYTES);
+  }
+
+  private static StreamFrame.Ack ackFullOfGaps() {
+    PeerStreams them = new PeerStreams();
+    them.channels = StreamState.CHANNELS.stream().map(_ -> new PeerStreams.Streams()).toList();
+    long far = 1L << 30;
+    for (PeerStreams.Streams streams : them.channels) {
+      streams.next = far + 1;
+      streams.delivered = far + 1;
+      streams.unacknowledged.add(far);
+      streams.written = Tally.add(null, far, new byte[1]);
+      streams.taken = Tally.add(null, 0, new byte[2]);
+      for (long gap = 1; gap < 200; gap++) {
+        streams.received.add(far + 2 * gap);
+      }
+    }
+    return StreamFrame.Ack.of(them);
   }
 }

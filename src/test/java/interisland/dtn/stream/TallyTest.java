@@ -72,6 +72,36 @@ class TallyTest {
   }
 
   @Test
+  void thatMessageIsCheckedTooIfBothEndsBeganToHashWithIt() {
+    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
+    sender.on(Channel.REPLY).written = null;
+    goBackTo(Cbor.encode(sender));
+    b.transport().flush();
+    var store = b.gateways.getFirst().store;
+    byte[] key = Keyspace.POST.key(3).text("a").toBytes();
+    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
+    receiver.on(Channel.REPLY).taken = null;
+    store.put(key, Cbor.encode(receiver));
+    b.transport().reload();
+
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertRestarted();
+  }
+
+  @Test
+  @KnownBug("rollback-before-first-comparison")
+  void andIfTheyBeganApart() {
+    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
+    sender.on(Channel.REPLY).written = null;
+    goBackTo(Cbor.encode(sender));
+
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertThat(a.restarts("b")).as("rollback-before-first-comparison").isOne();
+  }
+
+  @Test
   void noMessageIsJoinedFromTheFragmentsOfBothBranches() {
     sendHalfAndGoBack();
     send(a, 2, 2 * StreamState.PIECE_BYTES);

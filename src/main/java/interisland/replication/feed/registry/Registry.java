@@ -286,6 +286,7 @@ public final class Registry {
     if (reconciled != now.federation) {
       reconciled = now.federation;
       notePlan();
+      new EndedSessions(context, this).tellReturned();
       ours.keySet().forEach(this::follow);
       unreconciled.addAll(feeds.keySet());
     }
@@ -295,7 +296,7 @@ public final class Registry {
       for (FeedSubscriber subscriber : List.copyOf(feed.subscribers.values())) {
         if (!now.isIsland(subscriber.island)) {
           serving.standIns.lost(feed, subscriber);
-          feed.dropSubscriber(subscriber.island);
+          new EndedSessions(context, this).remove(feed, subscriber);
         }
       }
       noteKeys(feed, now.party(origin));

@@ -119,6 +119,12 @@ public final class Subscriptions implements Ledger.Listener {
     return subscribers.values();
   }
 
+  /** Whether changes to the names that an island has fetched wait to be written to it. */
+  public boolean owesChanges(String island) {
+    NameSubscriber subscriber = find(island);
+    return subscriber != null && (subscriber.hasMarks() || subscriber.hasBacklog());
+  }
+
   @Nullable NameSubscriber find(String island) {
     return subscribers.get(island);
   }

@@ -1,0 +1,13 @@
+# A site that was added again stayed behind
+
+Script: `site_added_again_stays_behind`. Found by the independent check of the fixes to joins.
+
+**How it showed.** A running site was removed and entered again. It was heard, but went on denying a new name.
+
+**Cause.** The removal dropped its sessions, and nothing told it so.
+
+**Fix.** `EndedSessions` keeps each session that a removal ends, and has its end sent when the island is in the directory again. The manual names the alarms that the site comes back with.
+
+**Test.** `FleetOperatorTest.aRunningSiteThatIsRemovedAndAddedAgainSubscribesAgain`, which fails without the fix.
+
+**Cost.** One small row for each feed of a removed island, kept until it returns and read at each change of the directory.

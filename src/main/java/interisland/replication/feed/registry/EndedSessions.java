@@ -1,0 +1,61 @@
+package interisland.replication.feed.registry;
+
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
+import java.util.Optional;
+
+/** Ends the sessions of subscribers that did not ask for it, and sees that they are told. */
+public record EndedSessions(Context context, Registry registry) {
+  public void dismiss(Feed feed, FeedSubscriber subscriber) {
+    drop(feed, subscriber).ifPresent(registry.settings.orphans::add);
+    context
+        .store()
+        .put(
+            dismissal(subscriber.island),
+            new ByteWriter().varint(context.replica().time()).toBytes());
+  }
+
+  /** The mission time at which the island was last dismissed, or 0. */
+  public long dismissedAt(String island) {
+    byte[] row = context.store().get(dismissal(island));
+    return row == null ? 0 : new ByteReader(row).varint();
+  }
+
+  /** An island that has left the directory cannot be told until it is added again. */
+  void remove(Feed feed, FeedSubscriber subscriber) {
+    byte[] key = FeedTable.UNTOLD_ENDS.key(feed.origin).text(subscriber.island).toBytes();
+    drop(feed, subscriber).ifPresent(orphan -> context.store().put(key, Cbor.encode(orphan)));
+  }
+
+  void tellReturned() {
+    Page.walk(
+        context.store(),
+        FeedTable.UNTOLD_ENDS.key().toBytes(),
+        row -> {
+          Registry.Orphan orphan = Cbor.decode(row.value(), Registry.Orphan.class);
+          if (registry.topology().isIsland(orphan.island())) {
+            context.store().delete(row.key());
+            registry.settings.orphans.add(orphan);
+          }
+        });
+  }
+
+  /** Gives the session, unless the island knows already that it has ended. */
+  private static Optional<Registry.Orphan> drop(Feed feed, FeedSubscriber subscriber) {
+    feed.dropSubscriber(subscriber.island);
+    return subscriber.state.suspended
+        ? Optional.empty()
+        : Optional.of(
+            new Registry.Orphan(subscriber.island, feed.origin, subscriber.state.session));
+  }
+
+  private static byte[] dismissal(String island) {
+    return FeedTable.DISMISSALS.key(island).toBytes();
+  }
+}
