@@ -10,4 +10,4 @@ Script: `site_added_again_stays_behind`. Found by the independent check of the f
 
 **Test.** `FleetOperatorTest.aRunningSiteThatIsRemovedAndAddedAgainSubscribesAgain`, which fails without the fix.
 
-**Cost.** One small row for each feed of a removed island, kept until it returns and read at each change of the directory.
+**Cost.** One small row for each feed of a removed island, kept until it returns and read at each change of the directory. In the script the change takes about a minute: the removal forgets the address of the site, so headquarters raises `cannot-send` until it hears from it.
