@@ -12,3 +12,7 @@ Looking for a close was rejected. UDP has none, and a TCP client may close its o
 **Test.** `ResentUpdateTest.afterAPauseOnlyAFreshlySignedUpdateIsApplied`.
 
 **Cost.** In those 10 s, a client that is still waiting, or whose clock is over a second off, gets SERVFAIL and must send the update again.
+
+## What an independent check then tried
+
+An independent check ran the script, and the deleted record stayed deleted. A client whose clock was 5 s slow could update just after a start and a restart.

@@ -14,3 +14,7 @@ A lead about the same rule was true as well: at `--max-names` a refused target l
 **Cost.** One more look at each held target at a move, even within `--min-ttl`.
 
 **Not chosen.** The alias's own reply has the target's address, but not its other types. The first draft gave targets the places of new names, which 32 waiting aliases could fill; they have their own.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. An alias also moved rightly at `--max-names`, and to a held target in data that 0.5.0 wrote. It moved too early to a target whose A fails, which is `failing_address_ends_working_alias`.

@@ -13,3 +13,7 @@ Script: `clock_set_back_freshens_failing_outside_name`, KW10. Found by reading, 
 **Cost.** A name that began to fail within two bounds before the clocks went wrong may read too old by their error.
 
 **What is left.** A zone at its ceiling can make no serial, so its names' own times stay as they are.
+
+## What an independent check then tried
+
+An independent check ran the script, and the name stayed stale at its true age. By reading, the correction depends on replicated state alone.

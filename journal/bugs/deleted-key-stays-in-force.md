@@ -11,3 +11,7 @@ A lead of [the checks of 0.6](../checks-of-0.6.md), reproduced by its test.
 **Test.** `MendedConfigTest.aDeletedKeyIsRevokedThoughTheConfigStillNamesIt`, seen to fail without the fix.
 
 **Cost.** A key whose secret is changed while the config is bad works with neither secret until it is mended.
+
+## What an independent check then tried
+
+An independent check deleted a TSIG key, and then a token, while a real gateway's config had a fault. Each was refused within 4 s while the other went on working. Both worked again once the files were put back.

@@ -13,3 +13,7 @@ Script: `failing_address_query_blocks_whole_name`. Found by the independent chec
 **Cost.** One more query for each failing look.
 
 **What is left.** Silence for A still ends the look, since a dead resolver would otherwise cost two timeouts for each name.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed, and found two faults that 0.5.0 lacks. A working alias loses its address when it moves to a name whose A fails (`failing_address_ends_working_alias`). And 8 s of errors for A answer a ticket with `unknown_type` (`brief_address_failure_ends_ticket`).

@@ -11,3 +11,7 @@ Script: `held_miss_is_lost_behind_unbound`. Found by an independent check of ver
 **Test.** `HostsGuideTest`, which reads that config as the script does, seen to fail without the fix.
 
 **Cost.** An Unbound that is older than the option rejects the line, and needs none.
+
+## What an independent check then tried
+
+An independent check ran the script with a real Unbound. All three lookups were answered.

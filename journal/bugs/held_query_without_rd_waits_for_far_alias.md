@@ -11,3 +11,7 @@ Script: `held_query_without_rd_waits_for_far_alias`. Found by an independent che
 **Test.** `HeldMissesTest.aQueryWithoutRecursionDoesNotWaitForTheTargetOfItsAlias`, seen to fail without the fix.
 
 **Cost.** A copy of each query that misses while `wait_for_reply_s` is set.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. Three of three first tries were answered within 0.6 s.

@@ -15,3 +15,9 @@ Script: `override_at_signed_apex_breaks_whole_zone`. Found by an independent che
 **What is left.** A name that exists only because an override lies below it has no proof of that, since a gateway signs nothing.
 
 The independent check of the clients found the same at an unsigned child of a signed zone, as `override_at_unsigned_apex_breaks_whole_zone`. The rule for DS covers it.
+
+## What an independent check then tried
+
+An independent check ran the scripts for the signed and the unsigned apex, which passed. An override's own DS record at a cut was not served.
+
+That is no fault of this mend: `override set` refuses a DS record, as it does in 0.5.0, so there was none to serve. `OverridesTest.anOverrideCannotHaveADsRecord` shows the refusal.

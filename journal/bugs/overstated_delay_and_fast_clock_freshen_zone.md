@@ -13,3 +13,7 @@ Script: `overstated_delay_and_fast_clock_freshen_zone`, KW9. Found by reading th
 **Cost.** Under a plan that overstates a delay, ages read too high by that error, and at most by the true light time.
 
 **What is left.** If the way out is shorter than planned and every round trip loses that time elsewhere, the echoes are those of a true plan and a right clock. Only crediting no light time would cover that, and it would add the light time to every age.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The copy was stale at an age of 65 s, 63 s after the link went down.

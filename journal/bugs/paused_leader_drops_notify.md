@@ -13,3 +13,7 @@ Script: `paused_leader_drops_notify`. Found by an independent check of version 0
 **Cost.** A NOTIFY at the leader takes a log entry, and its check waits for that commit.
 
 **Not chosen.** Passing on only the unfinished checks at a loss of the lead saves that entry, but must follow each check to its last command.
+
+## What an independent check then tried
+
+An independent check ran the script on three real gateways. Each of eight names was served within 10 s of the pause.

@@ -27,3 +27,7 @@ A primary that goes back is most easily missed while it is out of reach, or the 
 That costs an AXFR of each zone after such an outage. `ChangedSourceTest.aPrimaryThatWentBackWhileItWasOutOfReachIsFoundOutAtOnce` failed without it.
 
 A primary that misses no check is still found late, and `soIsOneThatMissedNoCheck` is expected to fail. Asking each IXFR from the serial before ours, and comparing that step, was weighed and not built: it needs a transfer at every check, a primary without that step sends the whole zone, and an equal last step proves nothing of the earlier ones.
+
+## What an independent check then tried
+
+An independent check gave BIND other records at the same serial. After the gateway had been down for 80 s, it raised `primary-behind` at once. An outage of the primary within an hour of the first copy caused no comparison, as the hourly limit says, and nor did a gateway's absence of 20 s.

@@ -11,3 +11,7 @@ Script: `private_apex_ds_is_pending_for_good`. Found by the independent check of
 **Test.** `OutsideTest.theDsSetOfAPrivateZoneIsNotAskedOfTheResolver`, seen to fail without the fix.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The query got NOERROR, and the inbox stayed empty.

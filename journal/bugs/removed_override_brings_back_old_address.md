@@ -13,3 +13,7 @@ Script: `removed_override_brings_back_old_address`, and KO19. Found by an indepe
 **Cost.** Behind a resolver that does ask a gateway, a right address is marked stale while its cache has the ended override.
 
 **What is left.** The new address is still not stored for the override's TTL and a day. Storing it on a witnessed look was weighed and rejected: a cache keeps each type apart, so it can have the override's address beside real denials, and the override would leave the island. For the same reason, a name that was pinned before it could be fetched stays `refused` elsewhere.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The old address was marked within a second of the removal. A name pinned to its real address was not tried.

@@ -11,3 +11,7 @@ Script: `renew_peers_fails_under_umask`. It has no id. Found by the independent 
 **Test.** `PrivateFilesTest.theDraftsFolderCanBeEnteredWhateverTheUmaskLeftOfIt`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. As root it also renewed through a symbolic link, under umask 777, in a setgid folder. The link, group and mode stayed, and no draft was left.

@@ -11,3 +11,7 @@ Script: `renew_peers_takes_default_acl`. It has no id. Found by the independent 
 **Test.** `PrivateFilesTest.oneWithNoAclDoesNotTakeItsFoldersDefault`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The same users could read the file before and after.

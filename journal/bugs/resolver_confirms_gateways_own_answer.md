@@ -6,7 +6,7 @@ Script: `resolver_confirms_gateways_own_answer`. Found by the independent check 
 
 **Cause.** Only overrides were recognised in a resolver's replies.
 
-**Fix.** A denial with the made-up SOA of a resolver's zone shows that a gateway answered, so the whole look fails and the name ages. A failing name's looks leave no type out, or the next would miss that sign.
+**Fix.** A denial with the made-up SOA of a resolver's zone shows that a gateway answered, so the whole look fails and the name ages. At first a failing name's looks left no type out, which [starved other names](short_outage_lets_silent_types_starve_names.md).
 That alone passed with BIND and failed with Unbound, where the name had been taken with A alone, so the gateway denied nothing. `EchoWatch` therefore asks for CNAME on the side after each look that lacks a type or a denial, and a gateway's denial of that marks the name stale.
 
 **Test.** `OutsideTest.theGatewaysOwnAnswerConfirmsNothing`, seen to fail without the fix.
@@ -15,3 +15,7 @@ That alone passed with BIND and failed with Unbound, where the name had been tak
 
 **What is left.** Nothing is denied at an alias, so its echo carries no such sign.
 `OutsideTest.theGatewaysOwnAnswerConfirmsNoAlias` is expected to fail, as `echo-without-a-denial`.
+
+## What an independent check then tried
+
+An independent check ran the script with Unbound and with BIND. In both the old address stayed, and was marked stale.

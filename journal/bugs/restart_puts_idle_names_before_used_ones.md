@@ -14,3 +14,7 @@ A lead was true as well: a report of use that was lost or held back was not made
 **Cost.** A row is written for each report of use, about once an hour for a name. In a blackout the search for used names repeats, every 8 s with 100,000 names.
 
 **Not chosen.** Ranking only by reports since the start needs no row, but other islands report once an hour.
+
+## What an independent check then tried
+
+An independent check ran the script, and the name in use was current within its TTL. A folder of 0.5.0 opened, and its alias was refreshed.

@@ -14,3 +14,7 @@ The command writes the comment, and not the gateway, since programs compare the 
 **Cost.** Four bytes a load. Two runs of the command now differ in their last line.
 
 **What is left.** Two copies of one export, or two exports over HTTP, are byte for byte what one file would be after two edits. A change of a TTL alone is not guarded in a zone that takes the file.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. After a kill, a second export was still refused, and the first could take back its own deletion. A second export still undoes edits of a TTL and of the SOA in a zone with updates (`second_export_undoes_ttl_and_soa`).

@@ -14,3 +14,7 @@ An address that goes back raises no alarm while the other is current, but the zo
 **Cost.** Two SOA queries a check. The checks that first meet a silent second address wait for its timeout.
 
 **What is left.** Only the leader remembers that an address went back. After a change of leader, the regular comparison has to find it if it has caught up meanwhile.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also had the first address return one serial behind, catch up, and take three more changes. No serial was skipped and no alarm rose, but the lag cost one needless AXFR.

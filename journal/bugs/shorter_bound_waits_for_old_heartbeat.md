@@ -11,3 +11,7 @@ Script: `shorter_bound_waits_for_old_heartbeat`. Found by an independent check o
 **Test.** `ShorterBoundTest`, for both kinds of replica, seen to fail without the fix.
 
 **Cost.** One heartbeat for each such order.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also shortened the bounds of a whole, a partial, a resolver's and a hidden zone, with a neighbour at 0.5.0. The first three went stale there in time, and the hidden one was not served.

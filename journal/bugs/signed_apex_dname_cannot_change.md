@@ -20,3 +20,7 @@ The independent check ran the script again, which passed, and confirmed the stat
 
 A name that the transaction itself leaves below the DNAME must now have an NSEC3 record. `LargeVerdictTest.anOrdinaryNameMayNotTakeThatNsec3sPlace` failed without that.
 A draft cannot list its names, so one that was there before the DNAME, or came in an earlier piece, is still only counted. Lookups follow the DNAME all the same. `norMayOneThatWasThereBeforeTheDname` is expected to fail, as `apex-dname-over-one-name`.
+
+## What an independent check then tried
+
+An independent check added a signed zone with a DNAME at its apex, and loaded a new target and salt. That was taken. A file with an ordinary name in place of the NSEC3 was refused as it was read, so the trial did not reach the new rule for transactions.

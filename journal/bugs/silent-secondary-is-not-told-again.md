@@ -11,3 +11,7 @@ KO30, its first half. Found by reading the limits.
 **Test.** `NotifierTest.aSecondaryThatWasSilentTenTimesIsToldOnceItIsBack`, seen to fail without the fix.
 
 **Cost.** A dead secondary gets ten attempts a zone from each gateway about every 15 minutes, eight at a time, until it is removed.
+
+## What an independent check then tried
+
+An independent check had a real gateway notify a socket that never replied. The attempts ended after about five minutes, and began again ten minutes later.

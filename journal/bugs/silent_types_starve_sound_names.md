@@ -13,3 +13,7 @@ Script: `silent_types_starve_sound_names`. Found by an independent check of vers
 **Cost.** With many silent types, one that begins to work is found later. Until then it gets an error, as before.
 
 **Not chosen.** Counting such names as failing frees the others, but their own addresses would then wait twice as long as before.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. After a resolver outage of 6 s the silent types were back in the looks, and a sound name that then failed briefly kept its old address for about a minute. That is `short_outage_lets_silent_types_starve_names`.

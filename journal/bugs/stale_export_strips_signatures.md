@@ -11,3 +11,7 @@ Script: `stale_export_strips_signatures`. It has no id. Found by the independent
 **Test.** `KeptUpdatesIT.anUnsignedExportThatHasTheKeyDoesNotStripTheSignatures`.
 
 **Cost.** To stop signing a zone, edit a fresh export or give `--force`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. The unsigned source of the signed file, with the same copy number and one added host, still stripped the key and every signature without `--force`.

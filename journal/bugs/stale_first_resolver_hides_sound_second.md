@@ -11,3 +11,7 @@ Script: `stale_first_resolver_hides_sound_second`. Found by an independent check
 **Test.** `OutsideTest.anExpiredAnswerCountsOnlyIfTheSecondAddressHasNoBetter`, seen to fail without the fix.
 
 **Cost.** Each expired answer costs a query at the other address, and its timeout if that is silent.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The second resolver's address came within 5 s.

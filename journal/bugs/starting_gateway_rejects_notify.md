@@ -13,3 +13,7 @@ Script: `starting_gateway_rejects_notify`. Found by an independent check of vers
 **Cost.** One SOA query for each followed zone when any gateway starts, as at a change of leader.
 
 **Not chosen.** Silence until the state is loaded relies on the primary repeating itself for long enough.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also killed a follower, and later stopped one, and changed the primary with no NOTIFY. Each restart brought the change under the same leader.

@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.Zone;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +61,7 @@ final class AliasTarget {
       return;
     }
     for (Name held : outside.heldFrom(target)) {
-      if (current.add(held)) {
+      if (current.add(held) && !hasJustCome(held)) {
         var _ = renew.apply(held).thenAcceptAsync(this::goOnIf, replica.loop());
         return;
       }
@@ -74,7 +75,6 @@ final class AliasTarget {
       replica.loop().schedule(POLL_MS, this::poll);
     } else {
       wanted = missing;
-      current.add(missing);
       var _ =
           replica
               .propose(want.apply(missing))
@@ -88,6 +88,12 @@ final class AliasTarget {
                   },
                   replica.loop());
     }
+  }
+
+  /** Whether this is the name that was wanted, and it has come with a reply for A. */
+  private boolean hasJustCome(Name held) {
+    Zone zone = replica.zones().snapshot().enclosing(held);
+    return held.equals(wanted) && zone != null && !Renewal.lacksAddress(zone.verdict(held));
   }
 
   private void goOnIf(boolean renewed) {

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -200,12 +199,16 @@ final class Fetcher {
     if (entry == null || (!moved && (!entry.isSound() || pace.expiresAt(name, now) > now))) {
       return CompletableFuture.completedFuture(true);
     }
-    boolean givenUp = !entry.isSound() && now - entry.failingSince() > patienceMs();
+    boolean givenUp = hasFailedTooLong(entry);
     pace.used(name, now);
     queues.add(name, Queue.TARGET, Agenda.AT_ONCE);
     return awaited
         .computeIfAbsent(name, _ -> new CompletableFuture<>())
         .thenApply(confirmed -> confirmed || givenUp);
+  }
+
+  private boolean hasFailedTooLong(Entry entry) {
+    return !entry.isSound() && replica.clock().now() - entry.failingSince() > patienceMs();
   }
 
   /** For how long a name that fails alone is waited for. */
@@ -300,9 +303,7 @@ final class Fetcher {
     return inquiry(name, window)
         .run(
             earlier.parts,
-            entry.isSound()
-                ? lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types()))
-                : Set.of())
+            lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
         .handleAsync(
             (finding, failure) -> {
               Entry now = zone.entry(name);
@@ -398,7 +399,7 @@ final class Fetcher {
         if (finding.stale() && (failures == 0)) {
           return fail(Inquiry.EXPIRED);
         }
-        return finding.failures().isEmpty() || failures >= PATIENCE
+        return finding.failures().isEmpty() || willDoInPart(finding.verdict(), failures)
             ? readyTarget(finding.verdict()).thenCompose(_ -> takeFirst(finding))
             : fail(firstFailure(finding));
       }
@@ -409,8 +410,14 @@ final class Fetcher {
             ? store(Renewal.unchanged(name, held), retry())
             : fail(Inquiry.EXPIRED);
       }
+      if (Admission.has(held.records(), Type.CNAME)
+          && Renewal.lacksAddress(finding.verdict())
+          && !hasFailedTooLong(entry)
+          && !Renewal.unchanged(name, held).isWhollyApart()) {
+        return keepOld(); // as when it moves to a target that fails
+      }
       Renewal renewal = Renewal.of(name, held, finding);
-      if (renewal.unconfirmed().isEmpty()) {
+      if (renewal.isSound()) {
         return readyTarget(renewal.plain())
             .thenCompose(ready -> ready ? store(renewal, succeed(finding)) : keepOld());
       }
@@ -420,6 +427,15 @@ final class Fetcher {
       }
       var _ = succeed(finding);
       return store(renewal, retry());
+    }
+
+    /**
+     * Taking a new name ends its tickets, so one that would have no address at all waits longer.
+     */
+    private boolean willDoInPart(Verdict found, int failures) {
+      return Renewal.lacksAddress(found) && !Admission.has(found.records(), Type.AAAA)
+          ? hasFailedTooLong(entry)
+          : failures >= PATIENCE;
     }
 
     /** See {@link AliasTarget#fetch}. */
@@ -553,7 +569,7 @@ final class Fetcher {
     private CompletableFuture<Agenda.Next> store(Renewal found, Agenda.Next next) {
       Renewal renewal = found.agesTheZone() ? setApartIfAlone(found) : found;
       Verdict verdict = renewal.verdict();
-      boolean sound = renewal.unconfirmed().isEmpty();
+      boolean sound = renewal.isSound();
       CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
       boolean changes = !verdict.equals(held) || (sound && !entry.isSound());
       if (changes) {
@@ -565,10 +581,7 @@ final class Fetcher {
       }
       return stored.handleAsync(
           (_, failure) -> {
-            confirmed =
-                failure == null
-                    && !renewal.unconfirmed().contains(Verdict.EVERY_TYPE)
-                    && !renewal.unconfirmed().contains(Type.A);
+            confirmed = failure == null && renewal.confirmsAddress();
             if (failure == null && renewal.isWhollyApart()) {
               confirmations.remove(name);
             } else if (failure == null

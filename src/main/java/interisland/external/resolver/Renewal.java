@@ -42,8 +42,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     if (held.kind() == Verdict.Kind.ABSENT && finding.denied() && !finding.failures().isEmpty()) {
       return unchanged(name, held);
     }
-    SortedSet<Integer> kept =
-        held.kind() == Verdict.Kind.ABSENT ? new TreeSet<>() : knownTypes(held);
+    SortedSet<Integer> kept = knownTypes(held);
     kept.retainAll(finding.failures().keySet());
     if (kept.isEmpty()) {
       return new Renewal(name, finding.verdict(), kept, Map.of());
@@ -69,14 +68,31 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
   /** Those of these types that a name which exists, and is no alias, was taken without. */
   static SortedSet<Integer> lacking(@Nullable Verdict held, List<Integer> types) {
     SortedSet<Integer> lacking = new TreeSet<>();
-    Set<Integer> known =
-        held == null || held.kind() == Verdict.Kind.ABSENT ? Set.of() : knownTypes(held);
+    Set<Integer> known = knownTypes(held);
     if (!known.isEmpty()) {
       lacking.addAll(types);
       lacking.removeAll(known);
       lacking.remove(Type.A); // every look begins with it
     }
     return lacking;
+  }
+
+  /** Whether a name was taken with no sound reply for A. */
+  static boolean lacksAddress(@Nullable Verdict held) {
+    Set<Integer> known = knownTypes(held);
+    return !known.isEmpty() && !known.contains(Type.A);
+  }
+
+  /** Whether the look confirmed the name's address, alias or denial. */
+  boolean confirmsAddress() {
+    return !lacksAddress(plain)
+        && !unconfirmed.contains(Verdict.EVERY_TYPE)
+        && !unconfirmed.contains(Type.A);
+  }
+
+  /** If not, the name counts as failing. */
+  boolean isSound() {
+    return unconfirmed.isEmpty() && !lacksAddress(plain);
   }
 
   /** Whether some part is unconfirmed and has no time of its own, so that it ages the zone. */
@@ -138,9 +154,12 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return times;
   }
 
-  /** The types that a verdict lists as known. An alias lists none. */
-  private static SortedSet<Integer> knownTypes(Verdict verdict) {
+  /** The types that a verdict lists as known. An alias or a denial lists none. */
+  private static SortedSet<Integer> knownTypes(@Nullable Verdict verdict) {
     SortedSet<Integer> types = new TreeSet<>();
+    if (verdict == null || verdict.kind() == Verdict.Kind.ABSENT) {
+      return types;
+    }
     for (Rr record : verdict.records()) {
       for (int at = 0;
           record.type() == Verdict.KNOWN_TYPES && at < record.data().length;

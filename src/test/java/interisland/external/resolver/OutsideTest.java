@@ -1441,4 +1441,72 @@ class OutsideTest {
     world.scheduler.runFor(15_000);
     assertThat(status("other.earth.", Type.A)).isEqualTo(Status.MISS);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new.earth.", "held.earth.", "alias.earth."})
+  void anAliasKeepsItsAddressUntilItsFailingSuccessorIsGivenUp(String successor) {
+    String old = "www.earth. 5 IN A 10.0.0.1";
+    publish("alias.earth. 5 IN CNAME www.earth.", old, "held.earth. 5 IN AAAA fd00::1");
+    broken.add("held.earth.A");
+    fetch(mars, "alias.earth.", "held.earth.");
+    broken.add(successor + "A");
+    publish(old, successor + " 5 IN AAAA fd00::1");
+    if (!successor.equals("alias.earth.")) {
+      internet.add(RecordText.parse("alias.earth. 5 IN CNAME " + successor));
+    }
+    world.scheduler.runFor(BOUND_MS / 2);
+    assertThat(mars.records("alias.earth.")).last().asString().endsWith("10.0.0.1");
+
+    world.scheduler.runFor(BOUND_MS / 2);
+    assertThat(earth.lookUp("alias.earth.").last()).isEqualTo(Name.of(successor));
+  }
+
+  private boolean ticketOutlastsFailingAddress(String otherRecord) {
+    publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN " + otherRecord);
+    broken.add("www.earth.A");
+    String ticket = mars.ask("www.earth.");
+    world.scheduler.runFor(120_000);
+    boolean pending = !mars.isAnswered(ticket);
+    broken.clear();
+    world.scheduler.runFor(75_000);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.OK);
+    return pending;
+  }
+
+  @Test
+  void aTicketWaitsForAFailingAddress() {
+    assertThat(ticketOutlastsFailingAddress("MX 1 mail.test.")).isTrue();
+  }
+
+  @Test
+  @KnownBug("ipv6-ends-ticket-for-ipv4")
+  void aTicketWaitsForAFailingAddressBesideAnIpv6One() {
+    assertThat(ticketOutlastsFailingAddress("AAAA fd00::1"))
+        .as("ipv6-ends-ticket-for-ipv4")
+        .isTrue();
+  }
+
+  @Test
+  void aNameWhoseAddressNeverComesIsTakenWithItsOtherRecords() {
+    broken.add("www.earth.A");
+    String ticket = mars.ask("www.earth.");
+    fetch(mars, "other.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void typesThatNeverReplyHoldUpNoAddressAfterAnOutage() {
+    broken.add("www.earth.MX");
+    fetch(mars, "www.earth.");
+    dialer.hangs = request -> request.getQuestion().getType() == Type.MX;
+    broken.add("www.earth.");
+    world.scheduler.runFor(65_000);
+    broken.clear();
+    publish("www.earth. 5 IN A 10.9.9.9");
+    world.scheduler.runFor(65_000);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 60 IN A 10.9.9.9");
+  }
 }

@@ -107,4 +107,11 @@ class OverridesTest {
                 rig.ask("out.earth.", "DS")))
         .allMatch(reply -> reply.getSection(Section.ANSWER).size() == 1);
   }
+
+  @Test
+  void anOverrideCannotHaveADsRecord() {
+    var ds = RecordText.parse("lab.earth. 60 IN DS 1 13 2 " + "AB".repeat(32));
+    assertThatThrownBy(() -> Overrides.check(ds.owner(), List.of(ds)))
+        .hasMessageContaining("no SOA, NS, DS or DNAME");
+  }
 }
