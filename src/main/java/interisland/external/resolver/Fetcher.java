@@ -433,7 +433,7 @@ final class Fetcher {
      * Taking a new name ends its tickets, so one that would have no address at all waits longer.
      */
     private boolean willDoInPart(Verdict found, int failures) {
-      return Renewal.lacksAddress(found) && !Admission.has(found.records(), Type.AAAA)
+      return (Renewal.lacksAddress(found) && !Admission.has(found.records(), Type.AAAA))
           ? hasFailedTooLong(entry)
           : failures >= PATIENCE;
     }
