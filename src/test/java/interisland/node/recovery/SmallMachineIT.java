@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.Json;
+import interisland.federation.plan.Contact;
+import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.util.Base64;
 import java.util.Random;
@@ -59,6 +62,41 @@ class SmallMachineIT {
     }
   }
 
+  @Test
+  void theLongestPlanReplacesAnotherAsLong() throws Exception {
+    try (Drill drill = Drill.up("small-plan", 1, 1)) {
+      restart(drill, "earth", "2g");
+      restart(drill, "tharsis", "256m");
+      String open =
+          drill.client("earth-1").get("/v1/admin/federation").body().path("contacts").toString();
+      for (int round = 0; round < 2; round++) {
+        StringBuilder plan = new StringBuilder("{\"contacts\":[");
+        for (int i = 0; i < 99_000; i++) {
+          long start = 4_000_000_000_000L + i * 7_200_000L + round;
+          plan.append(
+                  Json.MAPPER.writeValueAsString(
+                      new Contact(
+                          "earth", "tharsis", start, start + 3_600_000, 0, 2_000_000, 1000, 1000)))
+              .append(',');
+        }
+        byte[] body = plan.append(open.substring(1)).append('}').toString().getBytes(US_ASCII);
+        var version =
+            drill.client("earth-1").post("/v1/admin/plan", body).body().required("plan_version");
+        RunningLab.eventually(
+            () ->
+                assertThat(
+                        drill
+                            .client("tharsis-1")
+                            .get("/v1/admin/directory")
+                            .body()
+                            .path("plan_version")
+                            .asLong())
+                    .isEqualTo(version.asLong()));
+      }
+      restart(drill, "tharsis", "256m");
+    }
+  }
+
   /** Adds so many records of 10 kB to one name. */
   private void addText(Drill drill, int count) throws Exception {
     String records =
@@ -76,7 +114,7 @@ class SmallMachineIT {
     return Base64.getEncoder().encodeToString(bytes);
   }
 
-  private static void restart(Drill drill, String island, String memory) throws Exception {
+  static void restart(Drill drill, String island, String memory) throws Exception {
     drill.kill(island + "-1");
     Shell.run(
             "env",
