@@ -1,5 +1,6 @@
 package interisland.base.codec;
 
+import java.io.OutputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.MapperFeature;
@@ -32,6 +33,38 @@ public final class Cbor {
 
   public static byte[] encode(Object value) {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** As {@link #encode}, but it measures the value first, so that the bytes are held only once. */
+  public static byte[] encodeLarge(Object value) {
+    Sink measure = new Sink(0);
+    MAPPER.writeValue(measure, value);
+    Sink out = new Sink(measure.size);
+    MAPPER.writeValue(out, value);
+    return out.bytes;
+  }
+
+  /** Counts all that is written, and keeps what fits. */
+  private static final class Sink extends OutputStream {
+    final byte[] bytes;
+    int size;
+
+    Sink(int room) {
+      bytes = new byte[room];
+    }
+
+    @Override
+    public void write(int one) {
+      write(new byte[] {(byte) one}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] some, int from, int length) {
+      if (length <= bytes.length - size) {
+        System.arraycopy(some, from, bytes, size, length);
+      }
+      size += length;
+    }
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Cuts a stretch of a statement log into fragments, and keeps arriving fragments until a stretch is
@@ -39,12 +40,17 @@ final class Batches {
   }
 
   static List<Notice.Piece> cut(long from, long to, List<Statement.Signed> statements) {
-    ByteWriter plain = new ByteWriter();
+    ByteWriter plain =
+        new ByteWriter(
+            statements.stream()
+                .flatMap(signed -> Stream.of(signed.statement(), signed.signature()))
+                .mapToInt(part -> ByteWriter.varintBytes(part.length) + part.length)
+                .sum());
     statements.forEach(signed -> plain.sized(signed.statement()).sized(signed.signature()));
     byte[] packed =
         new ByteWriter()
             .varint(plain.size())
-            .raw(Compression.compress(plain.toBytes(), Zstd.defaultCompressionLevel()))
+            .raw(Compression.compress(plain.finish(), Zstd.defaultCompressionLevel()))
             .toBytes();
     int count = Math.ceilDiv(packed.length, Notice.PIECE_BYTES);
     int check = new ByteReader(Sha256.of(packed)).u32();

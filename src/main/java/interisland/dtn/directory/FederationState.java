@@ -702,7 +702,7 @@ final class FederationState {
     if (isFounded()) {
       RetiredKeys.record(store, contents().federation(), contents.federation());
     }
-    store.put(KEY, Cbor.encode(contents));
+    store.put(KEY, Cbor.encodeLarge(contents));
     known = index(contents);
     changed.run();
   }

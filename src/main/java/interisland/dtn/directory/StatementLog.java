@@ -46,7 +46,11 @@ final class StatementLog {
     }
   }
 
+  /** What is needed to drop a row, which may be a plan of many megabytes, without reading it. */
+  private record Heading(String subject, long version, List<Audience> audiences) {}
+
   private final Store store;
+  private final Map<Long, Heading> headings = new HashMap<>();
   private final Map<String, NavigableMap<Long, Long>> positions = new HashMap<>();
 
   /** For each audience, the sizes of its rows by position. */
@@ -139,7 +143,7 @@ final class StatementLog {
   private void append(String subject, long version, Statement.Signed signed, Audience audience) {
     List<Long> replaced = isPlan(subject) ? List.copyOf(positionsOf(subject).values()) : List.of();
     Row row = new Row(end + 1, subject, version, signed, audience);
-    store.put(key(row.position()), Cbor.encode(row));
+    store.put(key(row.position()), Cbor.encodeLarge(row));
     index(row);
     replaced.forEach(this::drop);
   }
@@ -201,14 +205,15 @@ final class StatementLog {
   }
 
   private void drop(long position) {
-    Row row = row(position);
+    Heading row = requireNonNull(headings.remove(position));
     store.put(END, Cbor.encode(end));
     store.delete(key(position));
     positionsOf(row.subject()).remove(row.version(), position);
-    audiencesOf(row).forEach(audience -> sizesOf(audience).remove(position));
+    row.audiences().forEach(audience -> sizesOf(audience).remove(position));
   }
 
   private void index(Row row) {
+    headings.put(row.position(), new Heading(row.subject(), row.version(), audiencesOf(row)));
     positions
         .computeIfAbsent(row.subject(), _ -> new TreeMap<>())
         .put(row.version(), row.position());

@@ -17,7 +17,8 @@ public interface Curves {
 
   byte[] sign(byte[] signingSecret, byte[] message);
 
-  boolean verify(byte[] verifyingKey, byte[] message, byte[] signature);
+  /** What was signed is the heading and then the message, which may be too large to copy. */
+  boolean verify(byte[] verifyingKey, byte[] heading, byte[] message, byte[] signature);
 
   byte[] agreementKey(byte[] agreementSecret);
 

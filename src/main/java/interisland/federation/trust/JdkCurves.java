@@ -52,10 +52,11 @@ final class JdkCurves implements Curves {
   }
 
   @Override
-  public boolean verify(byte[] verifyingKey, byte[] message, byte[] signature) {
+  public boolean verify(byte[] verifyingKey, byte[] heading, byte[] message, byte[] signature) {
     try {
       Signature verifier = Signature.getInstance(ED25519);
       verifier.initVerify(decode(ED25519, ED25519_PREFIX, verifyingKey));
+      verifier.update(heading);
       verifier.update(message);
       return verifier.verify(signature);
     } catch (SignatureException | InvalidKeyException | InvalidKeySpecException e) {

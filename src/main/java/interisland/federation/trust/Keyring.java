@@ -151,10 +151,12 @@ public final class Keyring {
     var reader = new ByteReader(signature);
     int id = reader.u16();
     byte[] raw = reader.raw(Curves.SIGNATURE_BYTES);
-    byte[] statement = statement(party, purpose, message);
+    byte[] heading = statement(party, purpose, new byte[0]);
     return keysOf(party).stream()
         .anyMatch(
-            key -> key.id() == id && speaking.curves().verify(key.verifyingKey(), statement, raw));
+            key ->
+                key.id() == id
+                    && speaking.curves().verify(key.verifyingKey(), heading, message, raw));
   }
 
   /**
@@ -275,6 +277,6 @@ public final class Keyring {
   }
 
   private static byte[] statement(String party, String purpose, byte[] message) {
-    return new ByteWriter().text("interisland 1").text(party).text(purpose).raw(message).toBytes();
+    return new ByteWriter().text("interisland 1").text(party).text(purpose).raw(message).finish();
   }
 }

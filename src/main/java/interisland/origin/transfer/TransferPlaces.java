@@ -55,6 +55,11 @@ final class TransferPlaces {
     return place;
   }
 
+  /** Notes a zone whose transfer was refused after it had a place. */
+  void turnAway(Name apex) {
+    turnedAway.add(apex);
+  }
+
   void leave() {
     if (waiting.isEmpty()) {
       taken--;

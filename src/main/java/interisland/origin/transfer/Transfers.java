@@ -2,6 +2,7 @@ package interisland.origin.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
@@ -84,13 +85,23 @@ public final class Transfers {
                         _ ->
                             CompletableFuture.completedFuture(zone)
                                 .thenComposeAsync(_ -> serve(request, zone, serial), background)
-                                .whenCompleteAsync((_, _) -> places.leave(), stateLoop)),
+                                .whenCompleteAsync(
+                                    (_, failure) -> leave(zone, failure), stateLoop)),
             stateLoop)
         .handleAsync(
             (_, failure) ->
                 failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure),
             background)
         .thenCompose(sent -> sent);
+  }
+
+  private void leave(Zone zone, @Nullable Throwable failure) {
+    places.leave();
+    if (failure != null
+        && Failures.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.TOO_MANY) {
+      places.turnAway(zone.apex());
+    }
   }
 
   private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {

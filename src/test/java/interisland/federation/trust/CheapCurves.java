@@ -1,5 +1,6 @@
 package interisland.federation.trust;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import java.util.Arrays;
 import java.util.Collection;
@@ -38,8 +39,9 @@ public final class CheapCurves implements Curves {
   }
 
   @Override
-  public boolean verify(byte[] verifyingKey, byte[] message, byte[] signature) {
-    return Arrays.equals(signature, sign(verifyingKey, message));
+  public boolean verify(byte[] verifyingKey, byte[] heading, byte[] message, byte[] signature) {
+    return Arrays.equals(
+        signature, sign(verifyingKey, new ByteWriter().raw(heading).raw(message).toBytes()));
   }
 
   @Override
