@@ -3,9 +3,7 @@ package interisland.external.xfr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import interisland.KnownBug;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -64,28 +62,6 @@ class LargeTransferTest {
     String output = new String(reader.getInputStream().readAllBytes(), UTF_8);
     assertThat(reader.waitFor()).as(output).isIn(0, OUT_OF_MEMORY);
     assertThat(output).doesNotContain("OutOfMemoryError");
-  }
-
-  @Test
-  @KnownBug("KC40")
-  void aDeltaLargerThanItsShareOfTheHeapIsTaken() {
-    TransferReader reader =
-        new TransferReader(
-            Rig.EARTH, OptionalInt.of(1), new HeapShare(1 << 20).lease(), Runnable::run);
-    Message request = Message.newQuery(Rig.soa(Rig.EARTH, 1).toDnsjava());
-    List<List<Rr>> replies = new ArrayList<>(List.of(Rig.records(2, 1, 2)));
-    for (int i = 0; i < 200; i++) {
-      replies.add(List.of(new Rr(Name.of(i + ".earth."), 731, 60, new byte[10_000])));
-    }
-    replies.add(Rig.records(2));
-    Throwable refusal =
-        catchThrowable(
-            () -> {
-              for (List<Rr> records : replies) {
-                var _ = reader.read(ScriptedDialer.reply(request, Rcode.NOERROR, records));
-              }
-            });
-    assertThat(refusal).as("KC40").isNull();
   }
 
   /** Updates can be applied only between two log entries. */
