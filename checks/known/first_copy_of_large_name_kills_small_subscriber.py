@@ -15,7 +15,9 @@ def text():
     return " ".join('"' + base64.b64encode(chance.randbytes(186)).decode() + '"' for _ in range(40))
 
 
-earth, mars = pair(256, {"earth.": "".join(f"keys{i if CONTROL else ''} TXT {text()}\n" for i in range(1500))})
+earth, mars = pair(
+    256, {"earth.": "".join(f"keys{i if CONTROL else ''} TXT {text()}\n" for i in range(1500))}
+)
 wait(lambda: mars.poll() is not None or serial(MARS, "earth.") == 1, 40)
 wait(lambda: mars.poll() is not None, 10)
 right = serves_own(mars)
