@@ -479,6 +479,7 @@ paths:
                   suffixes: {type: array, items: {type: string}}
                   zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}, local: {type: boolean}, no_updates: {type: boolean}}}}
                   left_out: {type: array, items: {type: string}, description: "Those of the suffixes that only their own name resumes."}
+                  answering: {type: array, items: {type: string}, description: "Those of the suffixes that answer here, and wait only to be published."}
                   hidden: {type: array, items: {type: string}}
                   exposed: {$ref: "#/components/schemas/Exposed"}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}

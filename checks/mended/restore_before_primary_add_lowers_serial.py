@@ -5,7 +5,6 @@ Fault: `primary add` never returns. After `resume` the first zone is served at a
 Right: the order returns, and both zones miss until their primary's copy is in. The second needs
 `rewind` for that.
 Run from the root of a checkout. Exits 1 while the fault is there."""
-import shutil
 import time
 
 import rig
@@ -43,8 +42,7 @@ assert rig.wait(lambda: shown() == SERIALS), shown()
 for process in (node, primary):
     process.kill()
     process.wait()
-shutil.rmtree("earth/data")
-rig.must(f"{rig.II} restore earth.backup earth/earth-1.toml")
+rig.must(f"{rig.II} restore earth.backup earth/earth-1.toml --replace")
 rig.bg(f"{rig.II} node earth/earth-1.toml", "earth.log")
 assert rig.wait(lambda: "These suffixes wait" in rig.order("resume"))
 replies = follow()

@@ -27,7 +27,12 @@ public record Claim(Name suffix, String island, State state) {
     /** As {@link #LISTED}, but there may be zones below the suffix that are not known here. */
     UNCHARTED,
     /** As {@link #UNLISTED}, but the suffix has changed hands, and its cuts were known before. */
-    MOVED
+    MOVED,
+    /**
+     * As {@link #UNCHARTED}, but the operator says that there are none. Wildcards, DNAMEs and
+     * delegations answer, and only denials wait.
+     */
+    VOUCHED
   }
 
   public Claim(Name suffix, String island, boolean listed) {
@@ -39,7 +44,12 @@ public record Claim(Name suffix, String island, State state) {
   }
 
   public boolean listed() {
-    return state == State.LISTED || state == State.MERGED || state == State.UNCHARTED;
+    return state == State.LISTED || state == State.MERGED || uncharted();
+  }
+
+  /** Whether the list is here, but may lack zones below the suffix. */
+  public boolean uncharted() {
+    return state == State.UNCHARTED || state == State.VOUCHED;
   }
 
   public boolean awaited() {

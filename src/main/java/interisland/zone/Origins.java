@@ -21,7 +21,8 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
           Claim.State.AREA,
           Claim.State.VACANT,
           Claim.State.UNCHARTED,
-          Claim.State.MOVED);
+          Claim.State.MOVED,
+          Claim.State.VOUCHED);
 
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());

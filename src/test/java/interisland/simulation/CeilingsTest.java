@@ -410,6 +410,32 @@ class CeilingsTest {
     assertThat(status("member.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
   }
 
+  @Test
+  void norUntilItsNewMemberIsCopied() {
+    Name apex = Name.of("catalog.test.");
+    Source catalog = new Source(apex, PRIMARY.primary(), World.DAY, true, null);
+    Source member =
+        new Source(
+            SHOP,
+            PRIMARY.primary(),
+            World.DAY,
+            false,
+            new Source.Membership(apex, Name.of("shop.zones.catalog.test.")));
+    order(new UpstreamCommand.Follow(catalog));
+    restore(backUp());
+
+    order(new UpstreamCommand.Enrol(catalog, List.of(), List.of(member), 0));
+    order(
+        new UpstreamCommand.Catalogued(
+            catalog, requireNonNull(zone(apex, 1).soa()), world.now(), "", null, 1));
+    assertThat(status("www.shop.earth.")).isEqualTo(Answer.Status.MISS);
+
+    order(
+        new UpstreamCommand.Install(
+            member, List.of(CopyCodec.encode(zone(SHOP, 1)).next()), world.now()));
+    assertThat(status("typo.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
   private Answer.Status status(String name) {
     world.run(100);
     return Lookup.answer(gateway().fence().latest().zones(), Name.of(name), Type.SOA, world.now())

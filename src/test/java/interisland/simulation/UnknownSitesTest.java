@@ -11,6 +11,9 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.external.xfr.Secondary;
+import interisland.external.xfr.Server;
+import interisland.external.xfr.UpstreamCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -30,6 +33,7 @@ import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer.Status;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -382,6 +386,40 @@ class UnknownSitesTest {
     watch("hq", "www.late.hq.");
     world.outside.schedule(20 * SECOND, this::reconnect);
     resolves("www.late.hq.");
+  }
+
+  @Test
+  void onTheOperatorsWordAWildcardAnswersForAllButTheForgottenSite() {
+    start("hq.", "owner.fleet.");
+    var update =
+        new Transaction(
+            Name.of("hq."), List.of(), List.of(RecordText.parse("*.hq. 60 IN TXT any")));
+    world.await(machine("hq").gateway().updater().apply(List.of(update)));
+    forget("hq", "late.hq.");
+    order("hq", Resume.ALL);
+    world.run(SECOND);
+    assertThat(status("hq", "shop.hq.")).isEqualTo(Status.MISS);
+
+    order("hq", new Resume(List.of(), List.of(Name.of("late.hq.")), true));
+    world.run(SECOND);
+
+    assertThat(status("hq", "shop.hq.")).isEqualTo(Status.OK);
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
+  void aSavedOrderAdmitsASecondaryWithNoKey() {
+    start("hq.", "owner.fleet.");
+    var secondary =
+        new Secondary(new Server("192.0.2.7", 53, null), List.of(ZonePattern.of("hq.")), true);
+    InetAddress address = InetAddress.ofLiteral("192.0.2.7");
+    order("hq", new UpstreamCommand.AddSecondary(secondary));
+    forget("hq", "late.hq.");
+    assertThat(island("hq").upstream().admitsWithoutKey(address, Name.of("hq."))).isFalse();
+
+    order("hq", Resume.ALL);
+
+    assertThat(island("hq").upstream().admitsWithoutKey(address, Name.of("hq."))).isTrue();
   }
 
   @Test

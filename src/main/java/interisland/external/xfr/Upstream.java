@@ -146,7 +146,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    * removed. Any thread may call.
    */
   Collection<Secondary> secondariesInForce() {
-    return suffixes.isPaused() ? List.of() : secondaries.all();
+    return suffixes.awaitsFirstOrder() ? List.of() : secondaries.all();
   }
 
   /** Whether a catalog lists a zone at or below this name that it may not add. */
@@ -294,7 +294,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
         doubted.put(done.catalog().apex(), null);
-        suffixes.setUnread(done.catalog().apex(), false);
+        settleCatalogs();
       }
       case Report report -> {
         report.confirmed().forEach(this::confirm);
@@ -391,6 +391,18 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     change.run();
     doubted.put(source.apex(), null);
     troubles.set(source, null);
+    settleCatalogs();
+  }
+
+  /** Ends a restore's doubt about each catalog that has been read, and whose members are here. */
+  private void settleCatalogs() {
+    for (Name catalog : suffixes.unreadCatalogs()) {
+      if (!isDoubted(catalog)
+          && sources().stream()
+              .noneMatch(each -> each.isMemberOf(catalog) && zones.get(each.apex()) == null)) {
+        suffixes.setUnread(catalog, false);
+      }
+    }
   }
 
   private void advance(Advance advance, IntSupplier change) {

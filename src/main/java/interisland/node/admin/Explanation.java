@@ -226,7 +226,7 @@ final class Explanation {
       return new Verdict(
           "It may belong to a zone that the catalog %s gained after this island's backup."
               .formatted(catalogs.getFirst()),
-          "Bring that catalog's primary back. If it has gained no member, run `interisland rewind %s`."
+          "Have its primary give the catalog and every member; see `interisland primary list`. To go on without them, run `interisland rewind %s`."
               .formatted(catalogs.getFirst()));
     }
     if (origin != null && island.feeds().awaitsAdoption(origin)) {
@@ -254,6 +254,14 @@ final class Explanation {
           "To finish a move, add the zone's last export at the new island. Otherwise see `interisland status` at "
               + origin
               + ".");
+    }
+    if (zone != null && !isOwn(zone) && island.suffixes().barsReplicasOf(zone.info().origin())) {
+      return new Verdict(
+          "This island has been restored, and does not serve its replicas yet.",
+          RESUME
+              + " To serve only that origin's zones, run `interisland serve-stale "
+              + zone.info().origin()
+              + "`.");
     }
     if (zone != null && (zone.info().unsound() || zone.info().barred())) {
       return new Verdict(

@@ -32,6 +32,7 @@ public final class ResumeRoutes implements RouteGroup {
    *
    * @param due whether anything does. An island with no suffix waits too
    * @param leftOut those of the suffixes that only their own name resumes
+   * @param answering those of the suffixes that answer here, and wait only to be published
    * @param primaries the zones and catalogs that would be followed again
    * @param overrides the overriding records that would be served again
    * @param secondaries the servers that would be notified again, or admitted without a key
@@ -41,6 +42,7 @@ public final class ResumeRoutes implements RouteGroup {
       boolean due,
       List<Name> suffixes,
       List<Name> leftOut,
+      List<Name> answering,
       List<OwnZone> zones,
       List<ZonePattern> hidden,
       List<Exposure> exposed,
@@ -136,7 +138,7 @@ public final class ResumeRoutes implements RouteGroup {
             .toList();
     List<Primary> primaries =
         island.upstream().sources().stream()
-            .filter(source -> suffixes.awaitsResume(source.apex()))
+            .filter(source -> suffixes.awaitsOrder(source.apex()))
             .sorted(Comparator.comparing(Source::apex))
             .map(
                 source -> new Primary(source.apex(), source.primary().toString(), source.catalog()))
@@ -146,6 +148,7 @@ public final class ResumeRoutes implements RouteGroup {
         suffixes.isResumeDue(),
         suffixes.awaiting(),
         suffixes.leftOut(),
+        suffixes.awaiting().stream().filter(name -> !suffixes.awaitsOrder(name)).toList(),
         zones,
         hidden,
         Exposure.of(island, hidden),
@@ -160,7 +163,7 @@ public final class ResumeRoutes implements RouteGroup {
   private List<Resolver> resolvers() {
     return island.outside().standings().stream()
         .map(Outside.Standing::way)
-        .filter(way -> island.suffixes().awaitsResume(way.apex()))
+        .filter(way -> island.suffixes().awaitsOrder(way.apex()))
         .map(way -> new Resolver(way.apex(), way.resolver().toString()))
         .toList();
   }

@@ -82,7 +82,7 @@ public final class UpstreamRoutes implements RouteGroup {
             null);
     OwnZones.checkBound(source.staleAfterMs());
     var _ = orders.give(new UpstreamCommand.Follow(source));
-    boolean waits = orders.read(() -> island.suffixes().awaitsResume(source.apex()));
+    boolean waits = orders.read(() -> island.suffixes().awaitsOrder(source.apex()));
     call.json(200, Map.of("changed", true, "awaits_resume", waits));
   }
 

@@ -3,11 +3,16 @@ package interisland.node.gateway;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.origin.serial.Leaps;
+import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The serials in the data folders that a restore replaces. They show where the backup's ceilings
@@ -16,17 +21,26 @@ import java.util.stream.Collectors;
  * @param knownToAll whether every member is restored with these. If not they may only refuse, since
  *     all members must begin with the same state
  */
-public record ReplacedSerials(Map<Name, Integer> serials, boolean knownToAll) {
-  public static final ReplacedSerials NONE = new ReplacedSerials(Map.of(), false);
+public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
+  public static final ReplacedSerials NONE = new ReplacedSerials(List.of(), false);
 
-  /** A serial for each of the zones that its ceiling would not take past the folders. */
-  Map<Name, Integer> pass(List<Zone> zones, Leaps leaps) {
+  /** The serials of one folder's own zones, and its {@link Leaps#round}. */
+  public record Folder(Map<Name, Integer> serials, long round) {
+    public static final Folder UNREAD = new Folder(Map.of(), 0);
+
+    public static Folder of(Restoration.Salvaged held) {
+      return new Folder(held.serials(), Objects.requireNonNullElse(held.round(), 0L));
+    }
+  }
+
+  /** A serial for each numbered zone that its ceiling would not take past the folders. */
+  Map<Name, Integer> pass(String island, List<Zone> zones, Leaps leaps) {
     Map<Name, Integer> needed = new TreeMap<>();
     for (Zone zone : zones) {
-      Integer held = serials.get(zone.apex());
-      Integer past = held == null ? null : leaps.serialPast(zone, held);
-      if (past != null) {
-        needed.put(zone.apex(), past);
+      if (knownToAll || SerialGuard.isNumberedBy(island, zone)) {
+        furthest(zone, leaps)
+            .map(held -> leaps.goPast(zone, held))
+            .ifPresent(past -> needed.put(zone.apex(), past));
       }
     }
     if (needed.isEmpty() || knownToAll) {
@@ -43,5 +57,16 @@ public record ReplacedSerials(Map<Name, Integer> serials, boolean knownToAll) {
                             + "="
                             + Integer.toUnsignedString(each.getValue()))
                 .collect(Collectors.joining()));
+  }
+
+  private Optional<Integer> furthest(Zone zone, Leaps leaps) {
+    return folders.stream()
+        .flatMap(
+            folder ->
+                Stream.ofNullable(folder.serials().get(zone.apex()))
+                    .filter(held -> leaps.isBeyondCeiling(zone, held, folder.round())))
+        .max(
+            Comparator.comparingLong(
+                held -> Integer.toUnsignedLong(held - RestoredZones.serial(zone))));
   }
 }

@@ -75,6 +75,7 @@ public record Restoration(
    * @param skipped the log entries that could not be applied
    * @param logDamaged whether the log may have ended early
    * @param lostHistory the zones whose history could not be read
+   * @param round see {@link Leaps#round}; null if an earlier program read the folder
    */
   public record Salvaged(
       Path checkpoint,
@@ -84,7 +85,8 @@ public record Restoration(
       Map<Name, Integer> serials,
       List<Long> skipped,
       boolean logDamaged,
-      List<Name> lostHistory) {}
+      List<Name> lostHistory,
+      @Nullable Long round) {}
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
@@ -115,7 +117,8 @@ public record Restoration(
         serials,
         salvager.skipped,
         salvager.logDamaged,
-        salvager.lostHistory);
+        salvager.lostHistory,
+        Leaps.round(state));
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

@@ -62,7 +62,7 @@ final class RestoredZones {
             .filter(zone -> !made.suffixes().isOutdated(zone.apex()))
             .toList();
     Map<Name, Integer> stated = new HashMap<>(chosen);
-    stated.putAll(replaced.pass(byCeiling, leaps));
+    stated.putAll(replaced.pass(state.island(), byCeiling, leaps));
     List<Renewed> renewed =
         whole(state).stream()
             .map(

@@ -64,6 +64,12 @@ public final class StoppedNode implements AutoCloseable {
     return Founding.holdsState(disk);
   }
 
+  /** Whether a founding in this epoch took effect, and was not refused or cut short. */
+  public boolean wasFoundedIn(long epoch) {
+    String noted = Long.toString(epoch);
+    return FoundingNote.read(config).contains(noted) && !Founding.unfinished(disk).contains(noted);
+  }
+
   /** Takes the operator's word that the folder, though moved or copied, is the node's latest. */
   public void vouch(boolean acceptLoss) {
     Optional<String> damage = acceptLoss ? Optional.empty() : ticketDamage();

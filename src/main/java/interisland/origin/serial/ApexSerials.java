@@ -61,6 +61,10 @@ final class ApexSerials {
    */
   boolean numberedLast;
 
+  /** The serial in a replaced folder that the last restore had to pass, if there was one. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable Integer inFolder;
+
   @Nullable Restored restored;
   @Nullable Reused reused;
 

@@ -59,6 +59,7 @@ public final class Leaps {
     BiConsumer<Name, ApexSerials> passing =
         (apex, record) -> {
           Zone zone = unvisited.remove(apex);
+          record.inFolder = null;
           OptionalInt last = serials.serialAt(apex);
           Line line = zone == null ? record.line : serials.lineOf(zone, record);
           if (zone == null && record.ending != null) {
@@ -131,17 +132,36 @@ public final class Leaps {
     return next;
   }
 
+  /** Rises each time that the island voids its earlier backups. */
+  public static long round(StateContext state) {
+    return IslandSerials.read(state).round;
+  }
+
   /**
-   * Between the two steps: a serial well past one that a numbered zone is known to have had, or
-   * null if its ceiling covers that one.
+   * Between the two steps: whether a serial that an own zone had in some folder lies beyond its
+   * ceiling. One that looks older than the backup's may have gone half way round the circle. It is
+   * taken so only if that folder has voided the backup.
+   *
+   * @param round the folder's {@link #round}
    */
-  public @Nullable Integer serialPast(Zone zone, int known) {
+  public boolean isBeyondCeiling(Zone zone, int known, long round) {
     Line line = requireNonNull(ApexSerials.read(store, zone.apex()).line);
-    boolean covered =
-        OwnSerials.isFollowed(zone)
-            || line.floor() - line.height(serialOf(zone)) > Integer.MAX_VALUE // renew refuses
-            || Serials.isNewer(line.serial(line.floor()), known);
-    return covered ? null : known + (int) Line.ROOM;
+    return line.floor() - line.height(serialOf(zone)) <= Integer.MAX_VALUE // or renew refuses
+        && !Serials.isNewer(line.serial(line.floor()), known)
+        && (Serials.isAtLeast(known, serialOf(zone)) || round > round(state));
+  }
+
+  /**
+   * Notes a serial that {@link #isBeyondCeiling}, and gives one well past it. Null for a followed
+   * zone, which then waits for its primary or its operator.
+   */
+  public @Nullable Integer goPast(Zone zone, int known) {
+    if (OwnSerials.isFollowed(zone)) {
+      serials.change(zone.apex(), record -> record.unbounded = true);
+      return null;
+    }
+    serials.change(zone.apex(), record -> record.inFolder = known);
+    return known + (int) Line.ROOM;
   }
 
   private static Refusal expired(Name apex) {

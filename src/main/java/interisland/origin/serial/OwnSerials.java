@@ -232,6 +232,7 @@ public final class OwnSerials {
         Math.max(
             record.inheritedSequence, record.ending == null ? 0 : record.ending.sequence() + 1);
     record.inheritedSequence = 0;
+    record.inFolder = null;
     record.unbounded = false;
     record.numberedLast = false;
     record.ending = null;
@@ -259,6 +260,29 @@ public final class OwnSerials {
           record.sentWhole |= again;
           record.numberedLast = !again;
         });
+    if (again) {
+      takeBackLeap(zone);
+    }
+  }
+
+  /**
+   * Undoes a leap past a replaced folder, if nobody has seen it, so that a primary may go on from
+   * that folder's serial. The floor has the zone leap again if the island numbers it after all.
+   */
+  private void takeBackLeap(Zone zone) {
+    ApexSerials record = ApexSerials.read(store, zone.apex());
+    Integer known = record.inFolder;
+    int serial = serialOf(zone);
+    LastShown shown = LastShown.read(store, zone.apex());
+    if (known != null
+        && !zone.info().unsound()
+        && serial == known + (int) Line.ROOM
+        && (shown == null || shown.serial() != serial)) {
+      Line line = requireNonNull(record.line);
+      record.line = line.withFloor(line.reached(serial));
+      record.write(store, zone.apex());
+      install(Ledger.Copy.of(zone).withSerial(known - 1), zone.info(), zone.head().sequence() + 1);
+    }
   }
 
   /**

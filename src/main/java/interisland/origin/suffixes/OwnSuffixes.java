@@ -75,7 +75,9 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<String> served = new TreeSet<>();
 
-    /** The catalogs that have not been read since the restore. */
+    /**
+     * The catalogs that have not been read since the restore, or whose members are not all here.
+     */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> unreadCatalogs = new TreeSet<>();
 
@@ -86,6 +88,10 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     /** What is resumed, and left out. It leaves once the island has its forgotten joins back. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable Switches ordered;
+
+    /** What {@link #ordered} resumes only because an order was for all. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<Name> unnamed = new TreeSet<>();
   }
 
   static final byte[] STATE = Keyspace.SUFFIXES.key(0).toBytes();
@@ -98,8 +104,8 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   private final LocalApexes local;
   private State state = new State();
 
-  /** A copy of the state's flag, for other threads. */
-  private volatile boolean paused;
+  /** Follows from the state, and is kept for other threads. */
+  private volatile boolean awaitsFirstOrder;
 
   /** What the last review saw. A review changes nothing the second time. */
   private @Nullable Federation reviewedFederation;
@@ -153,10 +159,10 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     return state.closed.isOn(name);
   }
 
-  /** Whether no order to resume has taken effect since a restore. Any thread may call. */
+  /** Whether no order to resume has taken effect since a restore. */
   @Override
   public boolean isPaused() {
-    return paused;
+    return state.paused;
   }
 
   /** Whether an order to resume would change anything. */
@@ -183,13 +189,22 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     return awaitsFirstOrder() || state.awaiting.isOn(name);
   }
 
-  private boolean awaitsFirstOrder() {
-    return state.paused && state.ordered == null;
+  /** Whether no order to resume has been given since a restore. Any thread may call. */
+  public boolean awaitsFirstOrder() {
+    return awaitsFirstOrder;
   }
 
   /** Whether a site or a catalog's member that a restore forgot may lie below an own zone. */
   public boolean mayLackCuts() {
     return awaitsJoins.getAsBoolean() || !state.unreadCatalogs.isEmpty();
+  }
+
+  /**
+   * While {@link #mayLackCuts}: whether the operator's word rules them out, as only sites are in
+   * doubt and an order to resume did not wait for those.
+   */
+  public boolean areCutsVouchedFor() {
+    return !state.paused && state.unreadCatalogs.isEmpty();
   }
 
   public List<Name> unreadCatalogs() {
@@ -340,6 +355,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
     state.silent = true;
     state.awaiting = Switches.allOff();
     state.ordered = null;
+    state.unnamed.clear();
     save();
     barZones();
   }
@@ -452,8 +468,19 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
             .toList();
     if (state.paused || state.ordered != null || !resumed.isEmpty()) {
       Switches ordered = state.ordered == null ? Switches.allOff() : state.ordered;
-      awaiting.forEach(name -> ordered.put(name, resumed.contains(name)));
+      // To name a part of what a saved order for all has resumed is to take the rest back.
+      boolean narrows = order.suffixes().stream().anyMatch(state.unnamed::contains);
+      List<Name> earlier =
+          awaiting.stream()
+              .filter(ordered.on()::contains)
+              .filter(name -> !(narrows && state.unnamed.contains(name)))
+              .filter(name -> !resumed.contains(name) && !order.except().contains(name))
+              .toList();
+      resumed.stream().filter(name -> !ordered.on().contains(name)).forEach(state.unnamed::add);
+      awaiting.forEach(name -> ordered.put(name, resumed.contains(name) || earlier.contains(name)));
       order.except().forEach(name -> ordered.put(name, false));
+      state.unnamed.removeIf(
+          name -> order.suffixes().contains(name) || !ordered.on().contains(name));
       if (awaitsJoins.getAsBoolean() && !order.noWait()) {
         state.ordered = ordered;
         save();
@@ -461,19 +488,23 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
         barZones();
         return List.of();
       }
-      resume(ordered);
+      // What only an earlier order named goes on answering here, and waiting for the joins.
+      Switches atOnce = new Switches(new TreeSet<>(ordered.on()), new TreeSet<>(ordered.off()));
+      earlier.forEach(name -> atOnce.put(name, false));
+      resume(atOnce, earlier.isEmpty() ? null : ordered);
     }
     return awaiting.stream().filter(name -> !awaitsResume(name)).toList();
   }
 
-  private void resume(Switches ordered) {
+  private void resume(Switches ordered, @Nullable Switches deferred) {
     outdateLostZones();
     Stream.concat(awaiting().stream(), ordered.off().stream())
         .forEach(name -> state.awaiting.put(name, true));
     ordered.on().forEach(name -> state.awaiting.put(name, false));
     state.leftOut.clear();
     state.served.clear();
-    state.ordered = null;
+    state.ordered = deferred;
+    state.unnamed.retainAll(ordered.off());
     state.paused = false;
     state.silent = false;
     save();
@@ -484,7 +515,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   public void reload() {
     byte[] saved = replica.store().get(STATE);
     state = saved == null ? new State() : Cbor.decode(saved, State.class);
-    paused = state.paused;
+    awaitsFirstOrder = state.paused && state.ordered == null;
     local.reload();
     outdated.clear();
     byte[] table = Keyspace.SUFFIXES.key(OUTDATED).toBytes();
@@ -497,7 +528,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
   public void finishEntry() {
     if (state.ordered != null && !awaitsJoins.getAsBoolean()) {
-      resume(state.ordered);
+      resume(state.ordered, null);
     }
     if (state.version != 0
         && (reviewedFederation != federation.get() || reviewedVersion != state.version)) {
@@ -556,7 +587,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
 
   private void save() {
     state.version++;
-    paused = state.paused;
+    awaitsFirstOrder = state.paused && state.ordered == null;
     replica.store().put(STATE, Cbor.encode(state));
   }
 

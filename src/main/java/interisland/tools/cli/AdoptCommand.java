@@ -36,7 +36,8 @@ final class AdoptCommand extends Order {
     }
     for (int attempt = 1; ; attempt++) {
       requireConsent(loss);
-      String listed = loss.path("listed").asString();
+      // A gateway that still runs 0.5.0 neither gives nor takes this.
+      String listed = loss.path("listed").asString(null);
       try {
         return post("adopt", "island", origin, "listed", listed);
       } catch (ApiException refusal) {

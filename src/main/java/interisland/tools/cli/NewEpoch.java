@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 /** What {@code restore}, {@code salvage} and {@code form} share. */
 final class NewEpoch {
   static final String RESUME =
-      "Its own zones miss until you have started it and run: interisland resume";
+      "Its own zones and its replicas miss until you have started it and run: interisland resume";
 
   private static final int SHOWN_ZONES = 20;
   private static final long MAX_EPOCH = 1L << 47;

@@ -1,22 +1,17 @@
 package interisland.tools.cli;
 
 import interisland.base.health.Refusal;
-import interisland.dns.Name;
-import interisland.dns.Serials;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
 import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
 import interisland.node.recovery.BackupFile;
-import interisland.node.recovery.FoundingNote;
 import interisland.node.recovery.StoppedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -96,35 +91,29 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private ReplacedSerials replacedSerials(List<NodeConfig> configs) {
-    Map<Name, Integer> newest = new HashMap<>();
-    for (NodeConfig config : configs) {
-      heldSerials(config)
-          .forEach(
-              (apex, serial) ->
-                  newest.merge(apex, serial, (a, b) -> Serials.isNewer(a, b) ? a : b));
-    }
     long restored = configs.stream().map(NodeConfig::node).distinct().count();
-    return new ReplacedSerials(newest, restored == members(configs.getFirst()));
+    return new ReplacedSerials(
+        configs.stream().map(this::heldSerials).toList(), restored == members(configs.getFirst()));
   }
 
   /** A folder that cannot be read has none, as it must not stand in the way of a recovery. */
-  private Map<Name, Integer> heldSerials(NodeConfig config) {
+  private ReplacedSerials.Folder heldSerials(NodeConfig config) {
     try {
       try (StoppedNode node = new StoppedNode(config)) {
-        boolean repeated = epoch != null && FoundingNote.read(config).contains(epoch.toString());
+        boolean repeated = epoch != null && node.wasFoundedIn(epoch);
         if (repeated || !node.holdsState() || LastRelease.owns(config.data())) {
-          return Map.of();
+          return ReplacedSerials.Folder.UNREAD;
         }
       }
       output.note("Reading the serials in " + config.data());
       Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
-        return node.salvage(earlier).serials();
+        return ReplacedSerials.Folder.of(node.salvage(earlier));
       }
     } catch (IOException | RuntimeException e) {
       output.note(
           "The folder cannot be read, so only the backup's ceilings count: " + e.getMessage());
-      return Map.of();
+      return ReplacedSerials.Folder.UNREAD;
     }
   }
 

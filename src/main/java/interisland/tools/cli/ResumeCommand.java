@@ -97,7 +97,7 @@ final class ResumeCommand extends Order {
           interisland resume --all
         or name only the suffixes that are still this island's."""
         .formatted(
-            list(result.path("suffixes")),
+            waiting(result),
             result.path("left_out").isEmpty()
                 ? ""
                 : "\nLeft out before, and resumed only by name: " + list(result.path("left_out")),
@@ -124,6 +124,16 @@ final class ResumeCommand extends Order {
             zonesWith(result, "no_updates"),
             list(result.path("subscriptions")),
             list(result.path("parties")));
+  }
+
+  private static String waiting(JsonNode result) {
+    JsonNode answering = result.path("answering");
+    List<JsonNode> rest = new ArrayList<>(result.path("suffixes").valueStream().toList());
+    answering.forEach(rest::remove);
+    return list(Json.MAPPER.valueToTree(rest))
+        + (answering.isEmpty()
+            ? ""
+            : "\nResumed here, and published once `awaits-joins` has cleared: " + list(answering));
   }
 
   private static String copied(JsonNode secondary) {

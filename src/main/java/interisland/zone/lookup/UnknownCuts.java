@@ -82,7 +82,7 @@ public final class UnknownCuts {
     return switch (claim.state()) {
       case LISTED, MERGED, VACANT -> false;
       case UNLISTED, MOVED, AWAITED -> standsIn && !claim.island().equals(Claim.NOBODY);
-      case UNCHARTED ->
+      case UNCHARTED, VOUCHED ->
           standsIn
               || claim.suffix().equals(zone.apex())
               || zones.confirmedAt(origin) == Zones.ALWAYS;

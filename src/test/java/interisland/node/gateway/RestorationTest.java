@@ -3,7 +3,9 @@ package interisland.node.gateway;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
@@ -18,11 +20,15 @@ import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.Server;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.node.gateway.ReplacedSerials.Folder;
 import interisland.origin.serial.Ceiling;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
@@ -62,6 +68,10 @@ class RestorationTest {
   private static final String ZONE = "earth. 60 SOA ns a 7 1 1 1 1\n NS ns\n";
   private static final String SIGNATURE = "earth. 60 IN RRSIG SOA 13 1 60 9 1 1 earth. ";
   private static final int LEAP = 100_000_000;
+  private static final int DATE = 2_027_010_500;
+  private static final Folder DATED = new Folder(Map.of(EARTH, DATE), 0);
+  private static final Source PRIMARY =
+      new Source(EARTH, new Server("192.0.2.1", 53, null), 1000, false, null);
 
   private Path folder = Path.of("");
   private int folders;
@@ -257,6 +267,102 @@ class RestorationTest {
               .extracting(TicketReader.Slip::id)
               .containsExactly(id);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aFolderThatLooksOlderCountsOnlyIfItVoidedTheBackup(int round) {
+    Path backup =
+        form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of(new CeilingCommand.BackingUp()));
+    int least = round == 0 ? 2_127_010_900 : 1;
+    open(
+        restoreOver(backup, true, new Folder(Map.of(EARTH, 1), round)),
+        _ -> assertThat(RestoredZones.serial(zone(EARTH)) - least).isBetween(LEAP, LEAP + 1000));
+  }
+
+  @Test
+  void anOldFolderDoesNotHideALaterOne() {
+    int later = (int) 2_500_000_000L;
+    Path backup =
+        form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of(new CeilingCommand.BackingUp()));
+    open(
+        restoreOver(
+            backup, true, new Folder(Map.of(EARTH, later), 1), new Folder(Map.of(EARTH, 1), 0)),
+        _ -> assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(later + LEAP));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedPrimaryNeedsOnlyTheFoldersSerial(boolean removedAgain) {
+    openPaused(
+        restoreOver(form(ZONE, 0, List.of()), true, DATED),
+        _ -> {
+          give(new UpstreamCommand.Follow(PRIMARY));
+          if (removedAgain) {
+            give(new UpstreamCommand.Unfollow(EARTH, false));
+          }
+          give(Resume.ALL);
+          assertThat(RestoredZones.serial(zone(EARTH)))
+              .isEqualTo(removedAgain ? DATE + LEAP : DATE - 1);
+          assertThat(zone(EARTH).info().withheld()).isEqualTo(!removedAgain);
+        });
+  }
+
+  @Test
+  void aLeapThatWasShownIsNotTakenBackForAPrimary() {
+    open(
+        restoreOver(form(ZONE, 0, List.of()), true, DATED),
+        _ -> {
+          give(new UpstreamCommand.Follow(PRIMARY));
+          assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(DATE + LEAP);
+        });
+  }
+
+  @Test
+  void aFollowedZoneIsNotTakenOverBelowTheFoldersSerial() {
+    takeOverBelowFolder(true, "one command restores every member");
+  }
+
+  @Test
+  @KnownBug("followed-serial-in-one-folder")
+  void norIsItAfterARestoreMachineByMachine() {
+    takeOverBelowFolder(false, "followed-serial-in-one-folder");
+  }
+
+  private void takeOverBelowFolder(boolean knownToAll, String description) {
+    Path backup = form(ZONE, 0, List.of(new UpstreamCommand.Follow(PRIMARY)));
+    openPaused(
+        restoreOver(backup, knownToAll, DATED),
+        _ ->
+            assertThat(catchThrowable(() -> give(new UpstreamCommand.Unfollow(EARTH, false))))
+                .as(description)
+                .hasMessageContaining("no primary has confirmed"));
+  }
+
+  @Test
+  void whatTheLast05ReadFromAFolderHasNoRound() {
+    record Earlier(
+        Path checkpoint,
+        long epoch,
+        long position,
+        long time,
+        Map<Name, Integer> serials,
+        List<Long> skipped,
+        boolean logDamaged,
+        List<Name> lostHistory) {}
+    byte[] read =
+        Cbor.encode(new Earlier(folder, 1, 1, 1, DATED.serials(), List.of(), false, List.of()));
+
+    assertThat(Folder.of(Cbor.decode(read, Restoration.Salvaged.class))).isEqualTo(DATED);
+  }
+
+  private Path restoreOver(Path backup, boolean knownToAll, Folder... replaced) {
+    epoch += 1000;
+    try (RocksDisk disk = newDisk()) {
+      return new Restoration("earth", epoch, VOTERS, 0, Map.of())
+          .found(disk, backup, Curves.REAL, new ReplacedSerials(List.of(replaced), knownToAll))
+          .checkpoint();
+    }
   }
 
   private Path restoredSigned() {

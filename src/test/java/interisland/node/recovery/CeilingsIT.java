@@ -77,6 +77,14 @@ class CeilingsIT {
       assertThat(Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").err())
           .as("the other members could not know of this folder")
           .contains("--serial farm.earth.=" + (DATE + 100_000_001));
+      String epoch = "--epoch=" + NodeConfig.read(drill.config("earth-2")).clock().now();
+      for (int attempt = 1; attempt <= 2; attempt++) {
+        assertThat(
+                Shell.interisland("restore", backup, drill.config("earth-2"), "--replace", epoch)
+                    .err())
+            .as("attempt %d", attempt)
+            .contains("--serial farm.earth.=");
+      }
       Shell.interisland(
               "restore",
               backup,

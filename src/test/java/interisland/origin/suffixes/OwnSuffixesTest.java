@@ -73,6 +73,37 @@ class OwnSuffixesTest {
     assertThat(give(new Resume(List.of(shop), List.of(), true))).containsExactly(shop);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondOrderStopsNothingThatTheFirstResumed(boolean noWait) {
+    replica.entry(suffixes::pause);
+    give(new Resume(List.of(HQ), List.of()));
+    give(new Resume(List.of(DEPOT), List.of(), noWait));
+
+    assertThat(List.of(HQ, DEPOT)).noneMatch(suffixes::bars);
+    assertThat(suffixes.isClosed(HQ)).isTrue();
+    assertThat(give(ALL_NOW)).contains(HQ);
+  }
+
+  @Test
+  void namingWhatWasLeftOutKeepsTheRestOfAnOrderForAll() {
+    replica.entry(suffixes::pause);
+    give(new Resume(List.of(), List.of(DEPOT)));
+    give(new Resume(List.of(DEPOT), List.of()));
+    give(new Resume(List.of(DEPOT), List.of()));
+
+    assertThat(List.of(HQ, DEPOT)).noneMatch(suffixes::bars);
+  }
+
+  @Test
+  void namingAPartOfAnOrderForAllTakesTheRestBack() {
+    replica.entry(suffixes::pause);
+    give(Resume.ALL);
+    give(new Resume(List.of(HQ), List.of()));
+
+    assertThat(suffixes.leftOut()).containsExactly(DEPOT);
+  }
+
   @Test
   void aListOfNamesReplacesTheSavedOrder() {
     replica.entry(suffixes::pause);

@@ -131,7 +131,7 @@ public final class Claims {
       if ((wakes && context.zone(name) == null) || (was != null && heldBackDenials(was))) {
         listener.zoneChanged(name);
       }
-      if (was != null && isOurs(was) && was.state() == Claim.State.UNCHARTED) {
+      if (was != null && isOurs(was) && was.uncharted()) {
         registry.tenures.changed(); // requests for absent names were parked
       }
       if (isOurs(was) || isOurs(after.claim(name))) {
@@ -149,8 +149,7 @@ public final class Claims {
 
   /** Whether names outside local zones may have missed for {@link UnknownCuts} under a claim. */
   private static boolean heldBackDenials(Claim claim) {
-    return claim.state() == Claim.State.UNCHARTED
-        || (!claim.listed() && LocalZones.CATCH_ALLS.contains(claim.suffix()));
+    return claim.uncharted() || (!claim.listed() && LocalZones.CATCH_ALLS.contains(claim.suffix()));
   }
 
   /**
@@ -238,7 +237,7 @@ public final class Claims {
         && !isOurs(claim)
         && !claim.island().equals(Claim.NOBODY)
         && switch (claim.state()) {
-          case UNLISTED, MOVED, AWAITED, UNCHARTED -> true;
+          case UNLISTED, MOVED, AWAITED, UNCHARTED, VOUCHED -> true;
           case LISTED, MERGED, AREA, VACANT -> false;
         };
   }
@@ -287,10 +286,7 @@ public final class Claims {
     if (holder.equals(context.island())) {
       return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsOrder(name)
           ? Claim.awaited(name, holder)
-          : new Claim(
-              name,
-              holder,
-              context.suffixes().mayLackCuts() ? Claim.State.UNCHARTED : Claim.State.LISTED);
+          : new Claim(name, holder, ownState());
     }
     if (registry.tenures.state.unlisted.contains(name)) {
       return Claim.awaited(name, holder);
@@ -332,6 +328,13 @@ public final class Claims {
     ListedDeeds listed = feed.deeds.get();
     boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
+  }
+
+  private Claim.State ownState() {
+    if (!context.suffixes().mayLackCuts()) {
+      return Claim.State.LISTED;
+    }
+    return context.suffixes().areCutsVouchedFor() ? Claim.State.VOUCHED : Claim.State.UNCHARTED;
   }
 
   /** Another island's deed, if the origin's list puts a name of its own in a zone under that. */
