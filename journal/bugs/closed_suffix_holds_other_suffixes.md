@@ -9,3 +9,7 @@ Script: `checks/known/closed_suffix_holds_other_suffixes.py`. Found by the indep
 **Fix.** The alarm names the wait, and `publish --suffix` ends it. The wait itself stays: an epoch is adopted for a whole island, and a first list without those zones would delete their copies.
 
 **Test.** `LostHidesTest.theSuffixIsClosedIfNoMorePatternsFit`.
+
+## What an independent check then tried
+
+An independent check ran the script. No new epoch was offered, and the alarm named that wait.

@@ -11,3 +11,7 @@ Script: `failed_supersede_voids_backups`. Found by the independent check of back
 **Test.** `VoidBackupsIT`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script, and the operator was told that earlier backups are or may be void. The new command also superseded at three gateways, and at one of 0.5.0.

@@ -13,3 +13,7 @@ It has no script. Found by the listing of known bugs (KW17).
 **Cost.** None.
 
 **Rejected.** Capping at the taker. A restored taker gets the deed again later, and would work out a lower ceiling than its lost life had. A giver whose clock is still fast costs the taker room, and all its lives agree on that.
+
+## What an independent check then tried
+
+An independent check superseded with a clock 400 days ahead, set it right, and moved a suffix. The taker added the zone and took an update, with no alarm about its ceiling. The deed's date itself was not read.

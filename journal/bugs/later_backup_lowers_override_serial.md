@@ -13,3 +13,7 @@ Script: `later_backup_lowers_override_serial`. Found by the independent check of
 **Cost.** One field.
 
 An island that 0.5.0 had backed up or converted has no such time, and keeps the old rule.
+
+## What an independent check then tried
+
+An independent check ran the script, and the serial rose through both restores. It tried no other input.

@@ -13,3 +13,7 @@ Script: `later_backup_lowers_serial_of_added_zone`. Found by the independent che
 **Cost.** As there.
 
 With the folders lost it remains; see [the argument](../limits-without-a-fix.md#after-a-restore).
+
+## What an independent check then tried
+
+An independent check ran the script, and the serial rose through both restores. It tried no other input.

@@ -13,3 +13,7 @@ Script: `lone_restore_repeats_its_epoch`. Found by the independent check of back
 **Cost.** None.
 
 **Found beside it.** An island that had never been backed up derived its first ceilings from its epoch, so a salvage started them again. `FoundingIT.twoRestoresAfterOneEpochBeginTwoEpochs` failed on that once folders were read. A restore now stores them first.
+
+## What an independent check then tried
+
+An independent check ran the script, and no serial was given twice. An island of three was still restored machine by machine with `--epoch`, and then salvaged to later serials.

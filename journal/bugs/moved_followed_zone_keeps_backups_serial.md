@@ -13,3 +13,7 @@ Script: `moved_followed_zone_keeps_backups_serial`. Found by the independent che
 **Cost.** The move waits for the primary, `rewind` or `--drop`. The primary's alarm says so.
 
 **Rejected.** Sending the mark with the deed. A taker at 0.5.0 would ignore it, and a primary that jumped after the backup leaves no mark.
+
+## What an independent check then tried
+
+An independent check ran the script, and neither island showed an older serial. It tried no other input.

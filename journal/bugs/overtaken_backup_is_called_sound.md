@@ -11,3 +11,7 @@ Script: `overtaken_backup_is_called_sound`. Found by the independent check of ov
 **Test.** `VoidBackupsIT.aBackupThatIsMadeVoidOnItsWayIsNotSaved`.
 
 **Cost.** Two fenced reads. A backup fails if its island stops answering before the second.
+
+## What an independent check then tried
+
+An independent check ran the script, and the overtaken backup was not saved. The new command still backed up a gateway of 0.5.0.

@@ -23,3 +23,7 @@ The bug itself raises an alarm and has a cure, so the leap at the order is back.
 **An independent check of the fix reports:** "With the waiting leap undone, the serial leapt at the order in all three scripts that had shown its faults. One failed once because NSD had not fetched the zone within 20 s; NSD doubles its wait after each failed try, and with its retry time capped the script passed."
 
 `primary remove` now prints the new serial, and what a primary must do (KW4, `CeilingsIT.theLeapOfAZoneThatIsTakenOverAfterARestoreIsPrinted`). For the rest see [the argument](../limits-without-a-fix.md#after-a-restore).
+
+## What an independent check then tried
+
+An independent check took a zone over after a restore. The order printed the serial that hosts then got.

@@ -13,3 +13,7 @@ Script: `removed_private_zone_shows_serial_one`. Found by the independent check 
 **Cost.** Two reads of a map for each built-in answer. The empty zone shares that serial with the last version. It is never transferred.
 
 **Rejected.** The next serial: a replica that came back unchanged would then be older, and be withheld.
+
+## What an independent check then tried
+
+An independent check ran the script, and the built-in zone kept the removed zone's serial. It tried no other input.

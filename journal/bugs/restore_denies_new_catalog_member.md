@@ -13,3 +13,7 @@ It has no script. Found by the listing of known bugs (KW26).
 **Cost.** Absent and wildcard names of the island miss meanwhile. No link is needed to end that.
 
 Another island that adopts the epoch meanwhile, and holds the parent whole, still denies the member.
+
+## What an independent check then tried
+
+An independent check restored an island that followed a catalog at BIND, with the primary up and down. Absent, wildcard and delegated names missed until the catalog was read or rewound, and tickets were answered once it was read. Between the reading of the catalog and the copy of a new member, the parent still denied that member's names.

@@ -13,3 +13,7 @@ Script: `restore_forgets_primary_and_lowers_serial`. Found by the listing of kno
 **Cost.** One more order for such a zone. `restore_before_primary_add_lowers_serial` now gives it, and `aZoneThatIsFollowedAgainBeforeResumeWaitsForItsPrimary` jumps after the first copy.
 
 Later jumps are still followed; see [the argument](../limits-without-a-fix.md#after-a-restore).
+
+## What an independent check then tried
+
+An independent check ran the script, and the primary's date serial was not shown. After the `--supersede` that the alarm asks for, the zone was followed. A restore with `--replace` then left the zone behind the leap, which did not happen with the folder lost.

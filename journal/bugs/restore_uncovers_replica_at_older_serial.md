@@ -11,3 +11,7 @@ Script: `restore_uncovers_replica_at_older_serial`. Found by the listing of know
 **Test.** `LocalZoneTest.aReplicaThatAForgottenOneMayHaveCoveredMissesUntilTheOperatorSpeaks`. The simulation's `Bars` checks it after every log entry.
 
 **Cost.** Other islands' names miss until `resume`, also after a salvage or a rebuilding.
+
+## What an independent check then tried
+
+An independent check saw whole and partial replicas miss after a restore, and a whole one after a rebuilding. `serve-stale` freed them before `resume` and outlasted a kill, and a replica had caught up with an origin at 0.5.0 meanwhile. Once the origin had confirmed a replica, `--explain` pointed to the zone's alarm, of which there was none, and did not name `resume`.

@@ -13,3 +13,7 @@ Script: `switch_asks_signer_for_older_serial`. Found by the independent check of
 **Cost.** 1,000 million serials.
 
 A wait that 0.5.0 converted keeps its floor.
+
+## What an independent check then tried
+
+An independent check ran the script. The alarm asked for 1000000007 after hosts had seen 12.

@@ -13,3 +13,7 @@ Script: `taken_over_zone_keeps_backups_serial`. Found by the independent check o
 **Cost.** One flag, and one read for each transfer.
 
 A zone that was under its ceiling in the backup is still let through before `resume`, as the repeat of a forgotten order. An island that 0.5.0 restored has no mark.
+
+## What an independent check then tried
+
+An independent check ran the script, and the zone missed. With a primary that jumped only after the backup, `primary remove` still gave an older serial, although `--replace` had read the later one.

@@ -13,3 +13,7 @@ Script: `void_backup_replaces_later_ceilings`. Found by the listing of known bug
 **Cost.** A replay of the log, and room for one more checkpoint.
 
 Folders of 0.4 are not read. Nor are the serials of overrides, resolvers, replicas, or zones that the backup lacks or follows. For lost folders see [the argument](../limits-without-a-fix.md#after-a-restore).
+
+## What an independent check then tried
+
+An independent check restored void backups over folders of one gateway, of three, and of 0.5.0, and each started above the folder. A folder whose checkpoints were overwritten did not stop a restore. It found four faults: a folder at serial 1 lowered a sound backup's serial, a refused `--epoch` command passed when repeated, a repeated `primary add` was left behind the leap, and a followed zone's serial in the folder was ignored. With `--leap` a zone started below the folder, with no warning.

@@ -118,7 +118,7 @@ public record Restoration(
         salvager.skipped,
         salvager.logDamaged,
         salvager.lostHistory,
-        Leaps.round(state));
+        salvager.round);
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

@@ -8,6 +8,7 @@ import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.Leaps;
 import interisland.zone.ZoneTables;
 import interisland.zone.journal.HistoryRescue;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ final class Salvager implements Salvage.Owner {
   final List<Long> skipped = new ArrayList<>();
   List<Name> lostHistory = List.of();
   boolean logDamaged;
+  @Nullable Long round;
 
   private final String name;
   private final Disk disk;
@@ -63,6 +65,7 @@ final class Salvager implements Salvage.Owner {
   public void amend() {
     requireNonNull(island).tickets().salvage(disk);
     state().finishEntry();
+    round = Leaps.round(state()); // while the store is open
   }
 
   @Override
