@@ -121,6 +121,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long expectantSince = Long.MAX_VALUE;
   private long probedAt;
   private long resent;
+  private long confirmed;
   private boolean silent;
 
   /** A probe was answered and no report has followed, so another invitation would not help. */
@@ -174,7 +175,11 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
-    queue.watchConnection(timing, now, this::setSilent);
+    if (silent && timing.isOneWay() && timing.carrier() != ConvergenceLayer.Carrier.DISCONNECTED) {
+      setSilent(false); // no answer could end it any more
+    }
+    rate.passTime(timing, now);
+    queue.watchConnection(silent, timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
     capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
@@ -233,7 +238,7 @@ final class HopSender implements OutboundSession.Outcomes {
     } else {
       capped =
           Stream.concat(capped.stream(), lanes.stream())
-              .filter(lane -> !leave.admits(lane))
+              .filter(lane -> !leave.admits(lane, backlog.isHurried(lane)))
               .distinct()
               .toList();
       lanes.removeAll(capped);
@@ -453,7 +458,9 @@ final class HopSender implements OutboundSession.Outcomes {
     rate.report(report, timing);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
+      long before = session.unconfirmed();
       session.report(report, now);
+      confirmed += before - session.unconfirmed();
       if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
         session.giveUpGaps(report);
       }
@@ -479,6 +486,19 @@ final class HopSender implements OutboundSession.Outcomes {
     sessions.values().forEach(OutboundSession::closeFlight);
   }
 
+  /** Hands back what could be reported only in a later contact, if another way is quicker. */
+  void divertUnreported(Timing timing, long now) {
+    if (!timing.isQueued()) {
+      long sentBefore = now - timing.roundTrip() - Backlog.ACK_MS;
+      sessions
+          .values()
+          .forEach(
+              session ->
+                  session.divert(
+                      sentBefore, timing, (flight, due) -> backlog.hasBetterWay(flight, due, now)));
+    }
+  }
+
   void clockStepped(long forwardMs) {
     expectantSince = Long.MAX_VALUE;
     sessions.values().forEach(session -> session.clockStepped(forwardMs));
@@ -498,6 +518,11 @@ final class HopSender implements OutboundSession.Outcomes {
 
   long queued() {
     return lanes.stream().mapToLong(backlog::count).sum();
+  }
+
+  /** How many packets reports have confirmed. */
+  long confirmed() {
+    return confirmed;
   }
 
   long resent() {

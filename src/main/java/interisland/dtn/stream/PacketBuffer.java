@@ -138,6 +138,11 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   @Override
+  public void tellLeader(byte[] note) {
+    replica.log().tellLeader(note);
+  }
+
+  @Override
   public CompletableFuture<?> caughtUp() {
     return replica.log().barrier().thenRunAsync(renewTopology, replica.loop());
   }
