@@ -472,7 +472,7 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
       boolean narrows = order.suffixes().stream().anyMatch(state.unnamed::contains);
       List<Name> earlier =
           awaiting.stream()
-              .filter(ordered.on()::contains)
+              .filter(name -> ordered.on().contains(name))
               .filter(name -> !(narrows && state.unnamed.contains(name)))
               .filter(name -> !resumed.contains(name) && !order.except().contains(name))
               .toList();
