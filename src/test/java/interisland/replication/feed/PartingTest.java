@@ -96,6 +96,33 @@ class PartingTest {
     assertMarsGetsEverySerial(luna);
   }
 
+  @Test
+  void norDoesOneThatHasYetToReportItsSubscriber() {
+    sea = new Archipelago("earth-luna", "earth-hub", "hub-mars", "hub-vesta");
+    sea.found("hub");
+    Island vesta = sea.found("vesta", FARM);
+    earth = sea.found("earth");
+    luna = sea.found("luna");
+    mars = sea.found("mars");
+    earth.add(FARM, 3);
+    sea.awaitEqual(FARM, earth, vesta);
+    sea.run(70_000);
+    List<String> far = List.of("hub", "mars", "vesta");
+    sea.network.open = (from, to) -> far.contains(from) == far.contains(to);
+    sea.network.silenceUnnoticed = true;
+    far.forEach(sea.couriers::holdUp);
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.awaitEqual(FARM, earth, mars);
+    edit(earth, 4);
+    move(earth, luna);
+    edit(luna, 4);
+    far.forEach(sea.couriers::release);
+
+    assertMarsGetsEverySerial(luna);
+    passAnHour();
+    assertNothingIsKept();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aMoveThatIsCalledOffSkipsNothing(int times) {

@@ -40,12 +40,16 @@ import interisland.replication.feed.wire.StoredMap;
 import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -299,9 +303,9 @@ public final class Feed {
 
   /**
    * The islands that hold an own zone whole or are its followers, each with the sequence after
-   * which it may lack transactions.
+   * which it may lack transactions. A hub may have given it to any island behind it.
    */
-  public SortedMap<String, Long> holders(Name apex) {
+  public SortedMap<String, Long> holders(Name apex, Function<FeedSubscriber, Set<String>> behind) {
     SortedMap<String, Long> holders = new TreeMap<>();
     followers.of(apex).forEach(island -> holders.put(island, followers.first(apex)));
     Listing listing = catalog.get(apex);
@@ -311,9 +315,12 @@ public final class Feed {
               ? null
               : subscriber.cursors.get(listing.id());
       if (cursor != null) {
-        cursor
-            .holders(subscriber.island)
-            .forEach((island, sequence) -> holders.merge(island, sequence, Math::min));
+        Map<String, Long> places = new TreeMap<>(cursor.holders(subscriber.island));
+        if (!places.isEmpty()) {
+          long least = Collections.min(places.values());
+          behind.apply(subscriber).forEach(island -> places.putIfAbsent(island, least));
+        }
+        places.forEach((island, sequence) -> holders.merge(island, sequence, Math::min));
       }
     }
     return holders;

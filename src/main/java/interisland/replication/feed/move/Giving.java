@@ -142,7 +142,7 @@ public record Giving(Context context, Registry registry) {
     List<Papers.Followed> followed = new ArrayList<>();
     for (Papers.Apex apex : apexes) {
       Zone zone = context.zone(apex.name());
-      List<String> islands = List.copyOf(registry.own().holders(apex.name()).keySet());
+      List<String> islands = List.copyOf(registry.holders(apex.name()).keySet());
       if (apex.promise() != null && !islands.isEmpty()) {
         long sequence =
             zone != null && isCurrent(zone)

@@ -78,7 +78,7 @@ public record Partings(Context context, Registry registry) {
       Name apex = own.catalog.require(id).apex();
       Zone zone = own.held(id);
       if (zone != null && context.isHeldByDeed(zone) && !replaced.contains(apex)) {
-        SortedMap<String, Long> holders = own.holders(apex);
+        SortedMap<String, Long> holders = registry.holders(apex);
         own.followers.set(apex, Cursor.NONE, holders.keySet());
         keepTail(zone, holders);
       } else {

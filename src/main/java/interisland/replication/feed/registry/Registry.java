@@ -442,4 +442,9 @@ public final class Registry {
     unsaved.clear();
     lineages.flush();
   }
+
+  /** See {@link Feed#holders}. */
+  public SortedMap<String, Long> holders(Name apex) {
+    return own().holders(apex, hub -> serving.standIns.behind(own(), hub));
+  }
 }

@@ -46,11 +46,7 @@ public final class StandIns {
    * the history that the hub did.
    */
   public void lost(Feed feed, FeedSubscriber hub) {
-    SortedSet<String> behind = new TreeSet<>();
-    if (!hub.isStandIn()) {
-      behind.addAll(hub.state.formerlyBehind);
-      behind.addAll(topology.get().behind(feed.origin, hub.island));
-    }
+    SortedSet<String> behind = behind(feed, hub);
     Set<String> told = new HashSet<>();
     for (var row : hub.cursors.rows().entrySet()) {
       Cursor cursor = row.getValue();
@@ -62,6 +58,16 @@ public final class StandIns {
       }
       keep(feed, hub, row.getKey(), needs, each -> told.add(each.island));
     }
+  }
+
+  /** The islands that any plan has put behind a hub. */
+  SortedSet<String> behind(Feed feed, FeedSubscriber hub) {
+    SortedSet<String> behind = new TreeSet<>();
+    if (!hub.isStandIn()) {
+      behind.addAll(hub.state.formerlyBehind);
+      behind.addAll(topology.get().behind(feed.origin, hub.island));
+    }
+    return behind;
   }
 
   /**
