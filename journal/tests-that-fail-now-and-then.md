@@ -28,3 +28,8 @@ This is KT7, found by reading. The checker allows 30 s of lag, and ran while the
 
 `StoredLabSwitchIT` failed once with "000009.log: no such file". This was a bug of the product. `vouch` syncs every file of the folder, and did so with the log open, while RocksDB was deleting the write-ahead file that it had just recovered.
 It now syncs first, in the last 0.4 too. The cause was found by reading, and no test forces that race.
+
+## A copy of the wrong entry
+
+`UpgradeFrom05IT` once found an update missing after a salvage. The test builds its log from a copy of the last entry that holds the update's name.
+The kept log showed that this was the feed's message to the neighbour, which had been written just before the kill. So the salvaged log never had the update. The test now copies the first such entry.

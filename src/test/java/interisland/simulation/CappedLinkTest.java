@@ -126,7 +126,8 @@ class CappedLinkTest {
     OptionalLong expectedAt;
     do {
       expectedAt = ticket(++host).expectedAt().at();
-      run(2 * MINUTE);
+      // Too briefly for the link to be found silent, which would leave no time expected.
+      run(MINUTE / 6);
     } while (lookUp(host(host), Type.A) == Answer.Status.OK);
     run(HOUR);
 

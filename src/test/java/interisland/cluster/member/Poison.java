@@ -33,7 +33,7 @@ public final class Poison {
     }
   }
 
-  /** The same, followed in its session by a copy of the log's last commands that hold a text. */
+  /** The same, followed in its session by a copy of the log's first commands that hold a text. */
   public static long appendBeforeCopy(Path data, Path source, String text) {
     List<Operation.Batch> found = new ArrayList<>();
     try (RocksDisk disk = new RocksDisk(source);
@@ -51,8 +51,8 @@ public final class Poison {
     long position = append(data);
     try (RocksDisk disk = new RocksDisk(data);
         LogStore log = new DataFolder(disk).open().log()) {
-      Operation.Batch last = found.getLast();
-      var copy = new Operation.Batch(last.member(), position - 1, 1, last.time(), last.items());
+      Operation.Batch first = found.getFirst();
+      var copy = new Operation.Batch(first.member(), position - 1, 1, first.time(), first.items());
       log.append(new LogRecord(position + 1, log.termAt(position), copy.encode()));
       log.sync();
     }
