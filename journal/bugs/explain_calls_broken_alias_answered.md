@@ -8,6 +8,8 @@ Script: `explain_calls_broken_alias_answered`. It has no id. Found by the indepe
 
 **Fix.** If the last record is an alias that was not asked for, the verdict is that of its target, or says that the aliases loop.
 
+The first form called an answered query for a DNAME a loop (`explain_calls_answered_dname_a_loop`), as the independent check of the moves found.
+
 **Test.** `DiagnosisIT.aliasesThatLeadToNoRecordsAreNotCalledAnswered`.
 
 **Cost.** None.

@@ -6,11 +6,13 @@ Script: `second_export_undoes_other_edit`. The rest of KL2. Found by the indepen
 
 **Cause.** The two files had one base, and [their records cannot tell](stale_export_deletes_later_loads_without_updates.md) a second export from a second edit. No deletion was guarded at all.
 
-**Fix.** `zone export` ends with a comment that holds a random number, and the load keeps it with the base. A file with another number, or another base, may undo no addition or deletion since its export.
+**Fix.** `zone export` prints a comment that holds a random number, and the load keeps it with the base. A file with another number, or another base, may undo no addition or deletion since its export.
 The command writes the comment, and not the gateway, since programs compare the exports that they fetch from several gateways. It is a line of its own, which 0.5.0 ignores in a move.
 
-**Tests.** `KeptUpdatesIT`: `soIsOneThatSharesAnAdditionWithTheFirst` and `aSecondExportUndoesNeitherADeletionNorAnAdditionToTheSetThatItChanges`.
+The first form had two faults. The comment came last, so a large file was sent twice. And the command joined the number to the base, which a gateway of 0.5.0 refused (`export_is_refused_by_unswitched_taker`, found by the independent check of the moves). It now travels in a header.
 
-**Cost.** Four bytes a load. Two runs of the command now differ in their last line.
+**Tests.** `UpgradeFrom05IT.aNumberedExportIsLoadedAtAGatewayThatHasNotBeenUpgraded`. `KeptUpdatesIT`: `soIsOneThatSharesAnAdditionWithTheFirst` and `aSecondExportUndoesNeitherADeletionNorAnAdditionToTheSetThatItChanges`.
+
+**Cost.** Four bytes a load. Two runs of the command now differ in their second line.
 
 **What is left.** Two copies of one export, or two exports over HTTP, are byte for byte what one file would be after two edits. A change of a TTL alone is not guarded in a zone that takes the file.

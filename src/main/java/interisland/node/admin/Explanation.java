@@ -130,7 +130,9 @@ final class Explanation {
     return type != Type.CNAME
         && type != Type.ANY
         && !answer.records().isEmpty()
-        && answer.records().getLast().type() == Type.CNAME;
+        && answer.records().getLast().type() == Type.CNAME
+        && answer.records().stream()
+            .noneMatch(record -> record.type() == type && record.owner().equals(answer.last()));
   }
 
   private Verdict brokenChain() {

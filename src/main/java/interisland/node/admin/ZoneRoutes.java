@@ -171,7 +171,10 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** The call's word goes before that of the text's own comment. */
   private static @Nullable Base base(Call call, ZoneText text) {
-    return call.parameter("base").map(Base::parse).orElse(text.base());
+    return Optional.ofNullable(call.header(ZoneUpload.BASE_HEADER))
+        .or(() -> call.parameter("base"))
+        .map(Base::parse)
+        .orElse(text.base());
   }
 
   private boolean isOwn(@Nullable Zone zone) {

@@ -26,6 +26,9 @@ import java.util.function.Consumer;
  * A zone in a request's body: zone-file text, or with {@code format=records} its parsed records.
  */
 public final class ZoneUpload {
+  /** Has the base with its copy's number, which 0.5 would refuse in a parameter. */
+  public static final String BASE_HEADER = "Interisland-Base";
+
   static final int MAX_TEXT_BYTES = 256 << 20;
   static final int MAX_PART_BYTES = 2 << 20;
 

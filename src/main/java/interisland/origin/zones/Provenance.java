@@ -54,7 +54,9 @@ public record Provenance(
   private boolean isCurrent(@Nullable Base base) {
     return base != null
         && (base.isSameVersion(version)
-            || base.isSameVersion(lastFile == null ? lastUpdate : lastFile));
+            || (lastFile == null
+                ? base.isSameVersion(lastUpdate)
+                : base.mayBeSameExport(lastFile)));
   }
 
   /**

@@ -57,7 +57,7 @@ final class DiscardedCommands {
 
     @Override
     public Integer call() throws IOException {
-      target.print(Order.path("/v1/admin/discarded/export", "id", id));
+      target.print(Order.path("/v1/admin/discarded/export", "id", id), "");
       return 0;
     }
   }

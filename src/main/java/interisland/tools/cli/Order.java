@@ -38,7 +38,13 @@ abstract class Order implements Callable<Integer> {
   }
 
   JsonNode upload(ApiClient.Body body, String call, @Nullable Object... query) throws IOException {
-    return target.authorized().post(path("/v1/admin/" + call, query), body).body();
+    return upload(target.authorized(), body, call, query);
+  }
+
+  static JsonNode upload(
+      ApiClient client, ApiClient.Body body, String call, @Nullable Object... query)
+      throws IOException {
+    return client.post(path("/v1/admin/" + call, query), body).body();
   }
 
   /** The query is names and values in turn. A null value is left out. */

@@ -228,10 +228,15 @@ final class Target {
   }
 
   /** Copies the reply to a call with the admin right to standard output. */
-  void print(String path) throws IOException {
+  void print(String path, String secondLine) throws IOException {
     try (InputStream in = authorized().download(path, Call.PATIENCE)) {
       // Unlike System.out, this reports a full disk.
-      in.transferTo(new FileOutputStream(FileDescriptor.out));
+      FileOutputStream out = new FileOutputStream(FileDescriptor.out);
+      for (int next = 0; next != '\n' && (next = in.read()) >= 0; ) {
+        out.write(next);
+      }
+      out.write(secondLine.getBytes(StandardCharsets.US_ASCII));
+      in.transferTo(out);
     }
   }
 }

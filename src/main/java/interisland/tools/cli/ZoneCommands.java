@@ -78,7 +78,11 @@ final class ZoneCommands {
       ZoneText text = ZoneFiles.readToSend(file, origin, this::warn);
       ZoneMarks marks = new ZoneMarks(text.hidden(), text.base());
       return sendRecords(
-          call, text.zone().apex(), ZoneUpload.Source.of(text.zone()), query.apply(marks));
+          call,
+          text.zone().apex(),
+          ZoneUpload.Source.of(text.zone()),
+          base(marks),
+          query.apply(marks));
     }
 
     /** The node checks the zone. It is built here only to find the line of a fault. */
@@ -93,7 +97,8 @@ final class ZoneCommands {
             }
           };
       try {
-        return sendRecords(call, opening.apex(), source, query.apply(opening.marks()));
+        return sendRecords(
+            call, opening.apex(), source, base(opening.marks()), query.apply(opening.marks()));
       } catch (ApiException refused) {
         if (refused.status() == HTTP_BAD_REQUEST || refused.status() == HTTP_ENTITY_TOO_LARGE) {
           var _ = ZoneFiles.readToSend(file, origin, _ -> {});
@@ -102,17 +107,34 @@ final class ZoneCommands {
       }
     }
 
+    @Nullable Base base(ZoneMarks marks) {
+      return marks.base();
+    }
+
     private JsonNode sendRecords(
-        String call, Name apex, ZoneUpload.Source source, List<@Nullable Object> query)
+        String call,
+        Name apex,
+        ZoneUpload.Source source,
+        @Nullable Base base,
+        List<@Nullable Object> query)
         throws IOException {
       step("[1/2] sending " + file);
+      Base version = base == null ? null : new Base(base.serial(), base.chain());
       return upload(
+          base == null
+              ? target.authorized()
+              : target.authorized().withHeader(ZoneUpload.BASE_HEADER, base.toString()),
           out -> {
             ZoneUpload.write(source, out);
             step("[2/2] waiting for the island");
           },
           call,
-          Stream.concat(Stream.of("zone", apex, "format", "records"), query.stream()).toArray());
+          Stream.concat(
+                  Arrays.<@Nullable Object>asList(
+                      "zone", apex, "format", "records", "base", version)
+                      .stream(),
+                  query.stream())
+              .toArray());
     }
 
     private void warn(String text) {
@@ -163,9 +185,7 @@ final class ZoneCommands {
                   "force",
                   force ? true : null,
                   "hide",
-                  marks.hidden() ? true : null,
-                  "base",
-                  marks.base()));
+                  marks.hidden() ? true : null));
     }
 
     @Override
@@ -198,20 +218,17 @@ final class ZoneCommands {
     private @Nullable String base;
 
     @Override
+    @Nullable Base base(ZoneMarks marks) {
+      return base == null ? marks.base() : Base.parse(base);
+    }
+
+    @Override
     JsonNode send() throws IOException {
-      Base given = base == null ? null : Base.parse(base);
       return sendFile(
           "zones/load",
           marks ->
               Arrays.asList(
-                  "dry_run",
-                  dryRun,
-                  "force",
-                  force,
-                  "hidden",
-                  marks.hidden() ? true : null,
-                  "base",
-                  given == null ? marks.base() : given));
+                  "dry_run", dryRun, "force", force, "hidden", marks.hidden() ? true : null));
     }
 
     @Override
@@ -235,8 +252,9 @@ final class ZoneCommands {
 
     @Override
     public Integer call() throws IOException {
-      target.print(Order.path("/v1/admin/zones/export", "zone", zone));
-      System.out.println(Base.COPY_MARK + HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
+      target.print(
+          Order.path("/v1/admin/zones/export", "zone", zone),
+          Base.COPY_MARK + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + "\n");
       return 0;
     }
   }

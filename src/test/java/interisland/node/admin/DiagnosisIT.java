@@ -103,6 +103,7 @@ class DiagnosisIT {
     for (String alias :
         List.of(
             "shop.tharsis. 60 CNAME shop.com.",
+            "old.tharsis. 60 DNAME tharsis.",
             "ping.tharsis. 60 CNAME pong.tharsis.",
             "pong.tharsis. 60 CNAME ping.tharsis.")) {
       at("tharsis", "update", "--zone", "tharsis.", "--add", alias).ok();
@@ -110,6 +111,7 @@ class DiagnosisIT {
     assertThat(explain("tharsis", "shop.tharsis.")).contains("shop.com. is under no island's");
     assertThat(explain("tharsis", "ping.tharsis.")).contains("aliases loop");
     assertThat(explain("tharsis", "ping.tharsis.", "CNAME")).contains("It is answered");
+    assertThat(explain("tharsis", "old.old.tharsis.", "DNAME")).contains("It is answered");
   }
 
   @Test

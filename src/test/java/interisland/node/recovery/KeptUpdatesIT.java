@@ -288,6 +288,20 @@ class KeptUpdatesIT {
   }
 
   @Test
+  void norInAZoneWithUpdatesDoesItUndoAChangeOfATtl() throws Exception {
+    try (Drill drill = Drill.alone("other-ttl", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String first = lab.command("zone", "export", "farm.earth.").ok();
+      String second = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", save(drill, first.replace(LAPTOP + " 60", LAPTOP + " 5"))).ok();
+      assertThat(lab.command("zone", "load", edited(drill, second, 9, "beta")).err())
+          .contains("another file has since");
+    }
+  }
+
+  @Test
   void anUnsignedExportThatHasTheKeyDoesNotStripTheSignatures() throws Exception {
     try (Drill drill = Drill.alone("stripped", 1)) {
       RunningLab lab = drill.lab();

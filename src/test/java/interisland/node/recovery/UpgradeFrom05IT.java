@@ -10,6 +10,7 @@ import interisland.cluster.member.Poison;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
+import interisland.zone.file.Base;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +135,17 @@ class UpgradeFrom05IT {
       drill.start("earth-1");
       eventually(() -> drill.lab().command("resume", "--all", "--island", "earth").ok());
       drill.await("earth-1", "afterwards.earth.", "ok");
+    }
+  }
+
+  @Test
+  void aNumberedExportIsLoadedAtAGatewayThatHasNotBeenUpgraded() throws Exception {
+    try (Drill drill = released("export-05", 1)) {
+      String export = drill.lab().command("zone", "export", "earth.", "--island=earth").ok();
+      assertThat(export.lines().skip(1).findFirst().orElseThrow()).startsWith(Base.COPY_MARK);
+      Path file = Files.writeString(drill.file("edited"), export + "new.earth. 60 A 10.0.0.1\n");
+      drill.lab().command("zone", "load", file, "--island=earth").ok();
+      assertThat(drill.outcome("earth-1", "new.earth.")).isEqualTo("ok");
     }
   }
 
