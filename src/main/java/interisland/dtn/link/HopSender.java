@@ -79,6 +79,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private final String neighbour;
   private final Custody custody;
   private final Backlog backlog;
+  private final CodingMemory memory;
   private final Supplier<Progress> progress;
   private final Redundancy redundancy = new Redundancy();
   private final LossRecord shown = new LossRecord();
@@ -120,6 +121,7 @@ final class HopSender implements OutboundSession.Outcomes {
   private long expectantSince = Long.MAX_VALUE;
   private long probedAt;
   private long resent;
+  private long confirmed;
   private boolean silent;
 
   /** A probe was answered and no report has followed, so another invitation would not help. */
@@ -136,10 +138,12 @@ final class HopSender implements OutboundSession.Outcomes {
       int session,
       Custody custody,
       Backlog backlog,
+      CodingMemory memory,
       Supplier<Progress> progress) {
     this.neighbour = neighbour;
     this.custody = custody;
     this.backlog = backlog;
+    this.memory = memory;
     this.progress = progress;
     this.current = new OutboundSession(neighbour, session, this);
     this.uncoded = new OutboundSession(neighbour, session + 1, this);
@@ -165,12 +169,17 @@ final class HopSender implements OutboundSession.Outcomes {
     inherited.resume(custody, INHERITED_WINDOW);
     int symbols = inherited.encoder.size(latest.sentAt());
     inheritedRepairs = Math.min(INHERITED_TAIL, 8 * symbols);
+    memory.grew(symbols);
   }
 
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
-    queue.watchConnection(timing, now, this::setSilent);
+    if (silent && timing.isOneWay() && timing.carrier() != ConvergenceLayer.Carrier.DISCONNECTED) {
+      setSilent(false); // no answer could end it any more
+    }
+    rate.passTime(timing, now);
+    queue.watchConnection(silent, timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
     capped = capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
@@ -229,7 +238,7 @@ final class HopSender implements OutboundSession.Outcomes {
     } else {
       capped =
           Stream.concat(capped.stream(), lanes.stream())
-              .filter(lane -> !leave.admits(lane))
+              .filter(lane -> !leave.admits(lane, backlog.isHurried(lane)))
               .distinct()
               .toList();
       lanes.removeAll(capped);
@@ -413,7 +422,7 @@ final class HopSender implements OutboundSession.Outcomes {
         continue;
       }
       if (turn < before + session.unconfirmed()) {
-        session.recall(custody);
+        memory.grew(session.recall(custody, memory.recallable()));
         return turn < before + session.uncoded()
             ? session.repeat(custody)
             : session.spare(window, endless);
@@ -441,15 +450,17 @@ final class HopSender implements OutboundSession.Outcomes {
     return !timing.isShort() && !timing.isQueued() && window.to().equals(neighbour);
   }
 
-  Stream<Span> spans() {
-    return sessions.values().stream().map(session -> session.span);
+  Stream<OutboundSession> sessions() {
+    return sessions.values().stream();
   }
 
   void report(Frame.Report report, Timing timing, long now) {
     rate.report(report, timing);
     OutboundSession session = sessions.get(report.session());
     if (session != null) {
+      long before = session.unconfirmed();
       session.report(report, now);
+      confirmed += before - session.unconfirmed();
       if (timing.isShort() && !timing.isQueued() && !isLone(session)) {
         session.giveUpGaps(report);
       }
@@ -475,6 +486,19 @@ final class HopSender implements OutboundSession.Outcomes {
     sessions.values().forEach(OutboundSession::closeFlight);
   }
 
+  /** Hands back what could be reported only in a later contact, if another way is quicker. */
+  void divertUnreported(Timing timing, long now) {
+    if (!timing.isQueued()) {
+      long sentBefore = now - timing.roundTrip() - Backlog.ACK_MS;
+      sessions
+          .values()
+          .forEach(
+              session ->
+                  session.divert(
+                      sentBefore, timing, (flight, due) -> backlog.hasBetterWay(flight, due, now)));
+    }
+  }
+
   void clockStepped(long forwardMs) {
     expectantSince = Long.MAX_VALUE;
     sessions.values().forEach(session -> session.clockStepped(forwardMs));
@@ -494,6 +518,11 @@ final class HopSender implements OutboundSession.Outcomes {
 
   long queued() {
     return lanes.stream().mapToLong(backlog::count).sum();
+  }
+
+  /** How many packets reports have confirmed. */
+  long confirmed() {
+    return confirmed;
   }
 
   long resent() {
@@ -589,6 +618,7 @@ final class HopSender implements OutboundSession.Outcomes {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
         taken++;
+        memory.grew(1);
         backlog.sent(lane, packet.length, now);
         Packet read = Packet.read(packet);
         if (!pulses.takeTurn(read, window, now)) {

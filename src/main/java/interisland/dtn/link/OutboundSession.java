@@ -11,11 +11,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one session: its flights, and which of their symbols are unconfirmed. */
-final class OutboundSession {
+final class OutboundSession implements CodingMemory.Holder {
   /** A flight is timed as a whole, so its symbols leave close together. */
   private static final int MAX_FLIGHT = 256;
 
@@ -52,7 +53,7 @@ final class OutboundSession {
   private final Ranges unconfirmed = new Ranges();
   private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
   private final TimerDeferral<Long> respite = new TimerDeferral<>(CHEAP_SYMBOLS);
-  final Span span = new Span();
+  private final Span span = new Span();
   private final StripeEncoder stripes;
   Encoder encoder;
   private boolean forgotten;
@@ -128,16 +129,33 @@ final class OutboundSession {
     }
   }
 
-  /** Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. */
-  void recall(Custody custody) {
+  /**
+   * Rebuilds an inherited span, once. It can wait until the link has nothing else to carry. Returns
+   * how many symbols it read.
+   */
+  int recall(Custody custody, int maxSymbols) {
     if (forgotten && !flights.isEmpty()) {
       forgotten = false;
       Flight last = requireNonNull(flights.lastEntry()).getValue();
-      Deque<byte[]> symbols = upTo(last, custody, Span.MAX_SYMBOLS);
+      Deque<byte[]> symbols = upTo(last, custody, maxSymbols);
       span.dropBelow(last.end() - symbols.size());
       symbols.forEach(symbol -> span.add(span.end(), symbol));
       stripes.coverAll();
+      return symbols.size();
     }
+    return 0;
+  }
+
+  /** The span and the encoder both end with the latest symbols, and share them. */
+  @Override
+  public int symbols() {
+    return Math.max(span.size(), (int) (encoder.end() - encoder.start()));
+  }
+
+  @Override
+  public void keep(int symbols) {
+    span.keepLast(symbols);
+    encoder.retireBelow(encoder.end() - symbols);
   }
 
   /** The latest symbols that the custody still has, with no gap. */
@@ -229,6 +247,24 @@ final class OutboundSession {
       }
     }
     return news;
+  }
+
+  /**
+   * Gives up the flights that had better take another way than wait until their report is overdue.
+   */
+  void divert(long sentBefore, Timing timing, BiPredicate<Flight, Timing.Answer> hasBetterWay) {
+    for (var at = flights.firstEntry();
+        at != null && at.getValue().sentAt() < sentBefore;
+        at = flights.higherEntry(at.getKey())) {
+      Flight flight = at.getValue();
+      if (answer(flight, timing).filter(due -> hasBetterWay.test(flight, due)).isPresent()) {
+        for (Ranges.Run run : unconfirmed.remove(flight.sequence(), flight.end())) {
+          outcomes.overdue(flight.lane(), flight.indexOf(run.from()), flight.indexOf(run.to()));
+        }
+        endIfSettled(flight);
+        dropSettled();
+      }
+    }
   }
 
   /** Whether at least so many symbols could have been confirmed by now, and are not. */
@@ -338,6 +374,10 @@ final class OutboundSession {
         at = end;
       }
     }
+    dropSettled();
+  }
+
+  private void dropSettled() {
     encoder.retireBelow(unconfirmed.first());
     span.dropBelow(Math.min(unconfirmed.first(), span.end()));
   }

@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,7 +22,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,12 +59,16 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Map<String, Integer> chosen = new HashMap<>();
   private final Map<String, Integer> searched = new HashMap<>();
   private final Map<String, InetSocketAddress> unlisted = new HashMap<>();
+  private final ProvenAddresses proven = new ProvenAddresses();
   private final Set<String> failing = new HashSet<>();
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING);
 
   /** The listed and the unlisted addresses, for the thread that receives. */
   private final Set<SocketAddress> familiar = ConcurrentHashMap.newKeySet();
+
+  /** Where the datagram that the link is reading came from. */
+  private @Nullable InetSocketAddress reading;
 
   private volatile double spareShare = 1;
   private volatile Runnable refresh = () -> {};
@@ -94,13 +102,12 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   /** Takes on other addresses. Call it on the link's loop. */
   public void use(Map<String, List<InetSocketAddress>> addresses) {
-    chosen.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
-    unlisted.keySet().removeIf(party -> !listed(party).equals(addresses.get(party)));
-    for (String party : List.copyOf(failing)) {
-      if (!listed(party).equals(addresses.getOrDefault(party, List.of()))) {
-        clearAlarm(party);
-      }
-    }
+    Predicate<String> changed =
+        party -> !listed(party).equals(addresses.getOrDefault(party, List.of()));
+    chosen.keySet().removeIf(changed);
+    unlisted.keySet().removeIf(changed);
+    proven.forgetIf(changed);
+    List.copyOf(failing).stream().filter(changed).forEach(this::clearAlarm);
     neighbours = addresses;
     familiar.retainAll(new HashSet<>(unlisted.values()));
     addresses.values().forEach(familiar::addAll);
@@ -136,18 +143,39 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
 
   @Override
   public void sendPaid(String party, byte[] datagram, boolean answer, BooleanSupplier paid) {
-    sendInTurn(party, chosen.getOrDefault(party, 0), datagram, answer, paid);
+    sendTo(party, () -> targets(party, chosen.getOrDefault(party, 0), answer), datagram, paid);
   }
 
   @Override
   public void search(String party, byte[] probe, BooleanSupplier paid) {
     int turn = (searched.getOrDefault(party, 0) + 1) % Math.max(1, listed(party).size());
     searched.put(party, turn);
-    sendInTurn(party, turn, probe, true, paid);
+    sendTo(
+        party,
+        () ->
+            Stream.concat(targets(party, turn, true).stream(), proven.of(party, true).stream())
+                .distinct()
+                .toList(),
+        probe,
+        paid);
   }
 
-  private void sendInTurn(
-      String party, int turn, byte[] datagram, boolean answer, BooleanSupplier paid) {
+  @Override
+  public void hailAll(String party, byte[] probe, BooleanSupplier paid) {
+    sendTo(party, () -> addresses(party), probe, paid);
+  }
+
+  @Override
+  public void scatter(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+    int turn = Math.floorMod(draw, Math.max(1, listed(party).size()));
+    sendTo(party, () -> targets(party, turn, false), datagram, paid);
+  }
+
+  private void sendTo(
+      String party,
+      Supplier<Collection<InetSocketAddress>> targets,
+      byte[] datagram,
+      BooleanSupplier paid) {
     if (addresses(party).isEmpty()) {
       refresh.run();
     }
@@ -155,7 +183,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       fail(party, "this node's config has no address for it under [neighbours]");
       return;
     }
-    for (InetSocketAddress address : targets(party, turn, answer)) {
+    for (InetSocketAddress address : targets.get()) {
       if (paid.getAsBoolean()) {
         send(party, address, datagram);
       }
@@ -173,6 +201,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     if (turn == listed(party).size() && (answer || turn == 1)) {
       targets.addAll(listed(party));
     }
+    proven.of(party, false).ifPresent(targets::add);
     return targets;
   }
 
@@ -194,6 +223,13 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   @Override
   public void silent(String party) {
     chosen.put(party, (chosen.getOrDefault(party, 0) + 1) % Math.max(1, addresses(party).size()));
+  }
+
+  @Override
+  public void proven(String party) {
+    if (reading != null) {
+      proven.prove(party, reading);
+    }
   }
 
   @Override
@@ -240,8 +276,10 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
           loop.execute(
               () -> {
                 room.release(places);
+                reading = from;
                 link.receive(datagram, from.getAddress().getHostAddress())
                     .ifPresent(party -> heard(party, from));
+                reading = null;
               });
         }
       } catch (IOException e) {
@@ -258,8 +296,10 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     familiar.add(address);
     if (listed(party).contains(address)) {
       chosen.put(party, listed(party).indexOf(address));
+      proven.forget(party);
     } else {
       unlisted.put(party, address);
+      proven.heard(party, address);
     }
   }
 }

@@ -2,7 +2,9 @@ package interisland.origin.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -43,6 +45,7 @@ public final class Transfers {
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
+  private final TransferRoom room = new TransferRoom(HeapBudget.PROCESS);
   private final ServedClients clients = new ServedClients();
 
   /**
@@ -82,13 +85,23 @@ public final class Transfers {
                         _ ->
                             CompletableFuture.completedFuture(zone)
                                 .thenComposeAsync(_ -> serve(request, zone, serial), background)
-                                .whenCompleteAsync((_, _) -> places.leave(), stateLoop)),
+                                .whenCompleteAsync(
+                                    (_, failure) -> leave(zone, failure), stateLoop)),
             stateLoop)
         .handleAsync(
             (_, failure) ->
                 failure == null ? CompletableFuture.completedFuture(true) : request.fail(failure),
             background)
         .thenCompose(sent -> sent);
+  }
+
+  private void leave(Zone zone, @Nullable Throwable failure) {
+    places.leave();
+    if (failure != null
+        && Failures.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.TOO_MANY) {
+      places.turnAway(zone.apex());
+    }
   }
 
   private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {
@@ -114,7 +127,7 @@ public final class Transfers {
   }
 
   private CompletableFuture<?> send(KeyedRequest request, Zone zone, Transfer.Source source) {
-    return new Transfer(request, soa(zone), source, background).start();
+    return new Transfer(request, soa(zone), source, background, room).start();
   }
 
   private static CompletableFuture<?> sendSoa(KeyedRequest request, Zone zone) {
