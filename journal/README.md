@@ -77,6 +77,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [wanted-names](wanted-names.md) | why a wanted name is a stored wish |
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |
 | [life-of-a-miss](life-of-a-miss.md) | what a miss costs on each thread, why ten million tickets swelled the heap, and finding the tickets below an apex |
@@ -120,6 +121,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [what-a-party-was-spared](what-a-party-was-spared.md) | how each party comes to hear of every join |
 | [custody](custody.md) | custody, and a failover that costs no round trip |
 | [transport-in-the-log](transport-in-the-log.md) | how much of the transport the log holds |
 | [loss-repair](loss-repair.md) | repairing loss without a round trip |
@@ -201,6 +203,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 | [checks-of-0.6](checks-of-0.6.md) | who tried the mends of 0.6, the checks that changed, and what is left |
 | [promises-at-185f5fcb](promises-at-185f5fcb.md) | a record of 0.5.0, judged against each promise |
+| [promises-at-babe8aa7](promises-at-babe8aa7.md) | the same after the first mends of 0.6 |
 
 ## Older words
 
@@ -523,7 +526,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `skipped-update-shown` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `unknown-site-denied` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `forgotten-site-called-vacant` | fixed | [notes](forgotten-joins.md) |
-| `abandoned-refill-holds-the-seat` | open | [notes](checking-excerpts-and-votes.md) |
+| `abandoned-refill-holds-the-seat` | fixed | [notes](checking-excerpts-and-votes.md) |
 | `split_reply_ends_the_wait` | fixed | [notes](bugs/split_reply_ends_the_wait.md) |
 | `fast-clock-in-unplanned-cut` | fixed, by [round trips](ages-without-clocks.md) | [notes](bugs/fast_origin_clock_freshens_what_a_relay_held.md) |
 | `hide-unheard-after-restore` | fixed by [resume](resume.md) | [notes](bugs/restore_publishes_hidden_zone.md) |
@@ -574,14 +577,14 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `edit_of_zones_passes_for_a_move` | open | [notes](bugs/edit_of_zones_passes_for_a_move.md) |
 | `check_passes_new_key_before_switch` | open | [notes](bugs/check_passes_new_key_before_switch.md) |
 | `second_unsubscribe_raises_false_fork` | fixed | [notes](bugs/second_unsubscribe_raises_false_fork.md) |
-| `moved_alias_misses_once_zone_is_partial` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `moved_alias_misses_once_zone_is_partial` | fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `undone_move_loses_told_leap` | fixed | [notes](bugs/undone_move_loses_told_leap.md) |
 | `removed_zones_fill_heirs_patterns` | fixed | [notes](bugs/removed_zones_fill_heirs_patterns.md) |
 | `first_burst_costs_round_trip` | fixed for fades; given up for bursts by count | [notes](bugs/first_burst_costs_round_trip.md) |
 | `replay_after_restore_publishes_hidden_zone` | fixed | [notes](bugs/replay_after_restore_publishes_hidden_zone.md) |
 | `secondary-before-a-neighbour` | partly fixed | [notes](bugs/secondary-before-a-neighbour.md) |
 | `hide_known_only_to_a_stopped_gateway` | fixed by [resume](resume.md) | [notes](bugs/hide_known_only_to_a_stopped_gateway.md) |
-| `moved-alias-into-another-zone` | partly fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
+| `moved-alias-into-another-zone` | fixed | [notes](bugs/moved_alias_misses_once_zone_is_partial.md) |
 | `copy-after-a-corrected-clock` | fixed | [notes](bugs/corrected_origin_clock_freshens_followed_zone.md) |
 | `replay-at-an-island-formed-again` | partly fixed | [notes](bugs/replay-at-an-island-formed-again.md) |
 | `secondaries-share-an-address-past-the-leap` | fixed | [notes](bugs/secondary-before-a-neighbour.md) |
@@ -620,7 +623,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `move-unheard-after-restore` | fixed by [deeds](deeds.md) | [notes](bugs/restored_old_origin_shows_older_serial.md) |
 | `relay-wiped-before-its-report` | open | [notes](bugs/wiped_relay_gets_large_plan_slowly.md) |
 | `stalled-follower-costs-an-election` | open | [notes](bugs/refill-begun-again.md) |
-| `unsound-copy-stalls-feed` | open | [notes](checking-ceilings-and-bases.md#the-stall) |
+| `unsound-copy-stalls-feed` | fixed | [notes](checking-ceilings-and-bases.md#the-stall) |
 | `restore_before_primary_add_lowers_serial` | fixed | [notes](checking-ceilings-and-bases.md#a-primary-that-the-backup-does-not-know) |
 | `zones-path-deleted` | open | [notes](bugs/config_edits_raise_no_alarm.md) |
 | `local-export-is-published` | fixed | [notes](checking-fleets-and-sites.md#mended) |
@@ -630,7 +633,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `restore-forgets-local-serial` | a limit | [notes](checking-fleets-and-sites.md#open) |
 | `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
 | `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
-| `local-zone-starves-subscriber` | open | [notes](checking-fleets-and-sites.md#open) |
+| `local-zone-starves-subscriber` | fixed | [notes](checking-fleets-and-sites.md#open) |
 | `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `uncovered-replica-repeats-a-serial` | fixed | [notes](local-zones.md#one-serial-for-two-zones) |
@@ -643,10 +646,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `adoption-splits-members` | fixed | [notes](bugs/adoption-splits-members.md) |
 | `last-seal-before-the-list` | fixed | [notes](bugs/last-seal-before-the-list.md) |
 | `unproven-copy-is-dropped` | fixed | [notes](bugs/unproven-copy-is-dropped.md) |
-| `streams-stall-after-an-exile` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `restored-names-pass-for-a-fork` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `directories-differ-after-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `bad-letter-outlasts-a-rollback` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `streams-stall-after-an-exile` | fixed | [notes](twenty-thousand-seeds.md#the-failures) |
+| `restored-names-pass-for-a-fork` | fixed | [notes](twenty-thousand-seeds.md#the-failures) |
+| `directories-differ-after-a-rollback` | fixed | [notes](twenty-thousand-seeds.md#the-failures) |
+| `bad-letter-outlasts-a-rollback` | partly fixed | [notes](twenty-thousand-seeds.md#the-failures) |
 | `foreign-zone-outlasts-a-move` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `heavy-load-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `exile-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
@@ -662,7 +665,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `backlog-waits-behind-a-loss` | open | [notes](catch-up-bytes.md#repair-from-the-start) |
 | `long-hop-finds-its-rate-slowly` | open | [notes](real-rate.md) |
 | `long-hop-finds-its-size-slowly` | open | [notes](real-rate.md) |
-| `restored-headquarters-holds-back-all` | open | [notes](forgotten-joins.md#what-it-holds-back) |
+| `restored-headquarters-holds-back-all` | fixed | [notes](forgotten-joins.md#what-it-holds-back) |
 | `site-acknowledges-twice` | open | [notes](checking-pages-coder-and-papers.md#known-issues-with-no-test-that-is-expected-to-fail) |
 | `site-keeps-the-whole-directory` | open | [notes](directory-excerpts.md#not-done) |
 | `plan-file-edit-unseen` | partly fixed | [notes](bugs/config_edits_raise_no_alarm.md) |
@@ -731,8 +734,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `first_miss_in_a_move_floods_heartbeats` | fixed | [notes](bugs/first_miss_in_a_move_floods_heartbeats.md) |
 | `preloaded_names_cannot_be_dropped` | fixed | [notes](bugs/preloaded-names-cannot-be-dropped.md) |
 | `repeated_confirm_is_refused_in_upgrade` | fixed | [notes](bugs/repeated-confirm-is-refused-in-upgrade.md) |
-| `preloaded_names_miss_after_split` | open | [notes](bugs/preloaded-names-miss-after-split.md) |
-| `preload_before_whole_copy_keeps_nothing` | open | [notes](bugs/preload-before-whole-copy-keeps-nothing.md) |
+| `preloaded_names_miss_after_split` | fixed | [notes](bugs/preloaded-names-miss-after-split.md) |
+| `preload_before_whole_copy_keeps_nothing` | fixed | [notes](bugs/preload-before-whole-copy-keeps-nothing.md) |
 | `refused_confirm_is_denied` | fixed | [notes](bugs/refused-confirm-is-denied.md) |
 | `confirmed_ds_of_new_zone_is_denied` | fixed | [notes](bugs/confirmed-ds-of-new-zone-is-denied.md) |
 | `renewal_after_restore_lets_older_file_delete_updates` | fixed | [notes](bugs/renewal_after_restore_lets_older_file_delete_updates.md) |
