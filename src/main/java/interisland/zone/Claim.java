@@ -26,7 +26,7 @@ public record Claim(Name suffix, String island, State state) {
     VACANT,
     /** As {@link #LISTED}, but there may be zones below the suffix that are not known here. */
     UNCHARTED,
-    /** As {@link #UNLISTED}, but the suffix has changed hands, and its cuts were known before. */
+    /** As {@link #UNLISTED}, but the suffix has a new holder, and its cuts were known before. */
     MOVED
   }
 

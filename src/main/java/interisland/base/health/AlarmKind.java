@@ -18,7 +18,7 @@ public enum AlarmKind {
           + " overridden names fail",
       "[Resume it](../guide/runbooks.md#resume)"),
   AWAITS_SIGNER(
-      "This island was restored, and a signed zone waits for its next version",
+      "A signed zone waits for its next version, after a restore or a move",
       "[Sign the zone again](../guide/runbooks.md#sign-a-restored-zone-again)"),
   BAD_BUNDLES(
       "Bundles are malformed, fail authentication or come from an unknown node; or a"

@@ -89,7 +89,7 @@ final class HoldAlarms {
       }
       case AWAITS_SIGNER -> {
         Line line = requireNonNull(ApexSerials.read(state.store(), apex).line);
-        yield ("this island was restored, and %s is signed, so its serial could not pass its ceiling, and its names miss."
+        yield ("%s is signed, so its serial could not pass its ceiling after a restore or a move, and its names miss."
                 + " `zone export` it, sign it with serial %s, and `zone load` it."
                 + " `interisland rewind %s` shows it as it is")
             .formatted(zone, Integer.toUnsignedString(line.serial(line.floor())), apex);

@@ -673,6 +673,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   private void followDeeds() {
     if (new Taking(context, registry(), hiding).follow()) {
+      partings().noteWithdrawals();
       hiding.relist();
       publisher.listDeeds(registry().own());
     }
@@ -691,8 +692,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     partings().review();
     for (Feed feed : registry().takeChanged()) {
+      if (!feed.own) {
+        partings().noteWithdrawals();
+      }
       new TailReceiver(context, registry(), replicas).ask(feed);
-
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);
       new FetchedHeads(context, replicas).ask(feed);

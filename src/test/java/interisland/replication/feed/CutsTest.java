@@ -305,6 +305,56 @@ class CutsTest {
   }
 
   @Test
+  void aHideThatMergesNothingStopsNoWildcardOrDenial() {
+    earth.update(EARTH, List.of(), List.of("*.apps.earth."));
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.add(FARM, NAMES);
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+    sea.run(3000);
+
+    assertThat(hub.island.zone(FARM)).isNull();
+    assertThat(hub.island.shows(EARTH, earth.island.zone(EARTH).head())).isFalse();
+    assertThat(hub.status("wiki.apps.earth.")).isEqualTo(Answer.Status.OK);
+    assertThat(hub.status("absent.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void aNameThatANewWildcardTakesOverByHidingIsNotDenied() {
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.add(FARM, NAMES);
+    earth.update(EARTH, List.of(), List.of("*.earth."));
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+    sea.run(3000);
+
+    expect(hub, WWW, Answer.Status.OK);
+  }
+
+  @Test
+  void aNewSuffixAboveALocalZoneLeavesItsWildcardWorking() {
+    var rootless = new Archipelago("earth-luna", "earth-mars");
+    rootless.network.open = (from, to) -> !from.equals("luna") && !to.equals("luna");
+    var _ = rootless.found("earth");
+    var holder = new Asker(rootless, "luna");
+    var site = new Asker(rootless, "mars");
+    site.addLocal("apps.corp.", List.of("*.any.apps.corp."));
+    rootless.offer("corp.", "luna");
+    rootless.run(5000);
+    site.island.restart();
+
+    assertThat(site.status("absent.apps.corp.")).isEqualTo(Answer.Status.MISS);
+    assertThat(site.status("wiki.any.apps.corp.")).isEqualTo(Answer.Status.OK);
+
+    holder.add("shop.any.apps.corp.", List.of());
+    rootless.network.open = (_, _) -> true;
+    rootless.run(70_000);
+    assertThat(site.status("www.shop.any.apps.corp.")).isEqualTo(Answer.Status.MISS);
+  }
+
+  @Test
   void aHeldDenialComesBackUnaskedAfterAHide() {
     earth.add(FARM, NAMES);
     expect(mars, "absent.earth.", Answer.Status.NXDOMAIN);

@@ -317,6 +317,46 @@ class PartingTest {
   }
 
   @Test
+  void norOnceTheHiddenZoneMovesOnToAnIslandOutOfReach() {
+    hideAtLunaAndOfferToTitan();
+
+    assertMarsIsSentNoTail(this::reconnectAllButTitan);
+  }
+
+  @Test
+  void butTheTailGoesOnceThatIslandPublishesIt() {
+    hideAtLunaAndOfferToTitan();
+    cutMarsOff();
+    sea.couriers.release("titan");
+    sea.run(70_000);
+    Island titan = sea.islands.get("titan");
+    Zone export = luna.zone(FARM);
+    titan.replica.entry(() -> titan.install(export));
+    titan.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+    sea.run(130_000);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
+  private void hideAtLunaAndOfferToTitan() {
+    startWithTitan();
+    edit(earth, 5);
+    move(earth, luna);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.run(70_000);
+    sea.network.open = (from, to) -> List.of("earth", "luna").containsAll(List.of(from, to));
+    sea.couriers.holdUp("titan");
+    offer("titan");
+    earth.restart();
+  }
+
+  private void reconnectAllButTitan() {
+    sea.network.open = (from, to) -> !from.equals("titan") && !to.equals("titan");
+    sea.couriers.release("mars");
+    sea.run(130_000);
+  }
+
+  @Test
   void aTailWaitsWhileItsNewIslandsSuffixIsClosed() {
     startAndCutMarsOff();
     edit(earth, 5);
@@ -333,8 +373,12 @@ class PartingTest {
   }
 
   private void assertMarsIsSentNoTail() {
+    assertMarsIsSentNoTail(this::reconnect);
+  }
+
+  private void assertMarsIsSentNoTail(Runnable reconnection) {
     sea.network.sent.clear();
-    reconnect();
+    reconnection.run();
     assertThat(sea.network.sent)
         .filteredOn(PartingTest::isBulk)
         .map(sent -> FeedEnvelope.decode(sent.bytes()))

@@ -142,6 +142,7 @@ public record Partings(Context context, Registry registry) {
         FirstVersion.note(own, apex);
       }
     }
+    noteWithdrawals();
     Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>());
     kept()
         .forEach(
@@ -174,13 +175,35 @@ public record Partings(Context context, Registry registry) {
 
   private boolean mayLeave(Name apex) {
     return !registry.isHidden(apex)
-        && (isOurs(apex)
-            ? registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)
-            : abroad(apex) != Abroad.WITHDRAWN);
+        && !isWithdrawn(apex)
+        && (!isOurs(apex)
+            || (registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)));
+  }
+
+  /** Call it when a list or a deed has changed, as the zones' next holders may tell nothing. */
+  public void noteWithdrawals() {
+    Tails tails = registry.own().tails;
+    List.copyOf(tails.all().keySet()).forEach(apex -> tails.noteWithdrawn(apex, isWithdrawn(apex)));
+  }
+
+  /** A zone that another island has withdrawn stays so until a list shows it. */
+  private boolean isWithdrawn(Name apex) {
+    boolean was = requireNonNull(registry.own().tails.all().get(apex)).withdrawn();
+    if (isOurs(apex)) {
+      Listing listing = registry.own().catalog.get(apex);
+      return was && (listing == null || listing.hasMoved());
+    }
+    return switch (abroad(apex)) {
+      case PUBLISHED -> false;
+      case WITHDRAWN -> true;
+      case ON_ITS_WAY, UNTOLD -> was;
+    };
   }
 
   /** What a moved zone's new island says of it, as far as its list has come. */
   private enum Abroad {
+    /** No list speaks for it yet, or it is awaited there. */
+    ON_ITS_WAY,
     PUBLISHED,
     /** It is hidden or removed. */
     WITHDRAWN,
@@ -192,14 +215,17 @@ public record Partings(Context context, Registry registry) {
     String holder = registry.tenures.deeds().holder(apex);
     Feed feed = holder == null ? null : registry.feeds.get(holder);
     if (feed == null || feed.own || !feed.listed() || !registry.claims.speaksFor(feed, apex)) {
-      return Abroad.PUBLISHED;
+      return Abroad.ON_ITS_WAY;
     }
     Listing above = Deeds.nearest(apex, feed.catalog::get);
-    // A mark at the apex stands for an awaited zone only until the receipt has come.
-    if (above != null
-        && above.apex().equals(apex)
-        && (!above.hasMoved() || context.suffixes().isOutdated(apex))) {
-      return Abroad.PUBLISHED;
+    if (above != null && above.apex().equals(apex)) {
+      if (!above.hasMoved()) {
+        return Abroad.PUBLISHED;
+      }
+      // A mark at the apex stands for an awaited zone only until the receipt has come.
+      if (context.suffixes().isOutdated(apex)) {
+        return Abroad.ON_ITS_WAY;
+      }
     }
     return feed.incoming.isUnderWay() || (above != null && above.hasMoved())
         ? Abroad.UNTOLD

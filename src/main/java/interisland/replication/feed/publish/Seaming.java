@@ -8,6 +8,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seam;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +44,10 @@ record Seaming(Context context, Feed own, Predicate<Name> hidden) {
 
     for (Name cut : Stream.concat(delisted.stream(), returned(before)).toList()) {
       Listing heir = Deeds.nearest(cut, next);
-      if (heir != null && heir.shape().whole() && !heir.apex().equals(cut)) {
+      if (heir != null
+          && heir.shape().whole()
+          && !heir.apex().equals(cut)
+          && needsSeam(heir, cut)) {
         add(heir, cut);
       }
     }
@@ -54,6 +58,18 @@ record Seaming(Context context, Feed own, Predicate<Name> hidden) {
         own.seams.set(apex, own.seams.of(apex)); // subscribers dropped them with its last listing
       }
     }
+  }
+
+  /**
+   * A hidden cut's seam casts doubt on the whole zone, so it is noted only if names go on there.
+   */
+  private boolean needsSeam(Listing heir, Name cut) {
+    Zone zone = context.zone(heir.apex());
+    if (zone == null || !hidden.test(cut)) {
+      return true;
+    }
+    Verdict verdict = zone.verdict(cut);
+    return verdict == null || verdict.kind() != Verdict.Kind.ABSENT;
   }
 
   private boolean isOurs(@Nullable Zone zone) {

@@ -296,13 +296,8 @@ public final class Claims {
       return Claim.awaited(name, holder);
     }
     if (feed == null || !feed.listed()) {
-      Claim was = before.claim(name);
-      boolean known =
-          was != null
-              && (was.listed()
-                  || was.state() == Claim.State.MOVED
-                  || (was.state() == Claim.State.AWAITED && !was.island().equals(holder)));
-      return new Claim(name, holder, known ? Claim.State.MOVED : Claim.State.UNLISTED);
+      return new Claim(
+          name, holder, knewCuts(before, name, holder) ? Claim.State.MOVED : Claim.State.UNLISTED);
     }
     // A long list's deeds are known before its zones are.
     boolean entering = feed.incoming.isUnderWay() && isAwaitedFromAnother(before, name);
@@ -332,6 +327,19 @@ public final class Claims {
     ListedDeeds listed = feed.deeds.get();
     boolean merged = listed != null && listed.isMerged(name);
     return new Claim(name, holder, merged ? Claim.State.MERGED : Claim.State.LISTED);
+  }
+
+  /** Whether the cuts under a name were known before it came to a holder whose list we lack. */
+  private boolean knewCuts(Zones before, Name name, String holder) {
+    Claim was = before.claim(name);
+    if (was == null || was.state() == Claim.State.VACANT) {
+      // Nobody's names had no cuts, and local zones have answered so. A founder has no claims yet.
+      return !before.claims().isEmpty()
+          && context.suffixes().local().all().anyMatch(apex -> apex.isWithin(name));
+    }
+    return was.listed()
+        || was.state() == Claim.State.MOVED
+        || (was.state() == Claim.State.AWAITED && !was.island().equals(holder));
   }
 
   /** Another island's deed, if the origin's list puts a name of its own in a zone under that. */

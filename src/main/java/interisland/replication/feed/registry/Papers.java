@@ -81,6 +81,15 @@ public record Papers(
     return new Papers(true, List.of(), List.of(new Apex(suffix, Promise.ANY, null)));
   }
 
+  /** Null if they name no such zone, or it has never had a serial. */
+  public @Nullable Ceiling ceiling(Name apex) {
+    return apexes.stream()
+        .filter(each -> each.name.equals(apex))
+        .findFirst()
+        .map(Apex::ceiling)
+        .orElse(null);
+  }
+
   public static byte[] brief(byte[] digest) {
     return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
   }

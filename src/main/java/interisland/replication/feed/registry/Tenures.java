@@ -345,7 +345,8 @@ public final class Tenures {
     }
   }
 
-  private boolean isCurrent(@Nullable Zone zone) {
+  /** Whether the zone is ours by a deed, and is not outdated. */
+  public boolean isCurrent(@Nullable Zone zone) {
     return zone != null
         && context.isHeldByDeed(zone)
         && !context.suffixes().isOutdated(zone.apex());

@@ -23,8 +23,10 @@ public final class Tails {
    * The sequence at which a zone left, and the islands that may still ask.
    *
    * @param taker the island that it moved to, if it moved
+   * @param withdrawn whether the last list that told of the zone lacked it
    */
-  public record Tail(long last, SortedMap<String, Sent> islands, @Nullable String taker) {}
+  public record Tail(
+      long last, SortedMap<String, Sent> islands, @Nullable String taker, boolean withdrawn) {}
 
   private final FeedRow row;
 
@@ -40,9 +42,14 @@ public final class Tails {
   /** Begins a zone's tail, or makes it longer. */
   public void extend(Name apex, long last, Set<String> islands, @Nullable String taker) {
     Tail old = row.tails.get(apex);
-    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands(), taker);
+    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands(), taker, false);
     islands.forEach(island -> tail.islands().putIfAbsent(island, Sent.UNASKED));
     row.tails.put(apex, tail);
+  }
+
+  public void noteWithdrawn(Name apex, boolean withdrawn) {
+    Tail old = requireNonNull(row.tails.get(apex));
+    row.tails.put(apex, new Tail(old.last(), old.islands(), old.taker(), withdrawn));
   }
 
   /** Null unless the zone has a tail for that island. */
