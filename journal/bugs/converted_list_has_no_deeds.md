@@ -11,3 +11,7 @@ Found by reading, in the check of excerpts. It is KW13.
 **Test.** `ConvertedListTest`.
 
 **Cost.** None. A hub that was converted can still pass on the old list until the origin's next one reaches it.
+
+## What an independent check then tried
+
+An independent check read the change, and found that it depends only on replicated state. It did not run a conversion from 0.4.

@@ -11,3 +11,7 @@ Found by the independent record of requests.
 **Test.** `ResponderTest.aDnameThatLeadsToItsOwnerIsGivenOnce`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check asked a real gateway for DNAME and ANY, and got the record once. `lookup --explain` calls the answered DNAME query a loop: see `explain_calls_answered_dname_a_loop`.

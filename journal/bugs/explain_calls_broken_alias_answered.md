@@ -11,3 +11,7 @@ Script: `explain_calls_broken_alias_answered`. It has no id. Found by the indepe
 **Test.** `DiagnosisIT.aliasesThatLeadToNoRecordsAreNotCalledAnswered`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check compared 15 verdicts with the DNS replies, for loops, wildcards, DNAMEs, delegations, misses and outside names, and they agreed. A query for a DNAME that leads to its own owner is answered, but is called a loop: see `explain_calls_answered_dname_a_loop`.

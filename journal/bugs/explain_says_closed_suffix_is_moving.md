@@ -11,3 +11,7 @@ Script: `explain_says_closed_suffix_is_moving`. It has no id. Found by the indep
 **Test.** The first case of `MovesIT`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. It tried no other input.

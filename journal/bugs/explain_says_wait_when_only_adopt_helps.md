@@ -11,3 +11,7 @@ Script: `explain_says_wait_when_only_adopt_helps`. It has no id. Found by the in
 **Test.** The first case of `RestoreIT`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. It tried no other input.

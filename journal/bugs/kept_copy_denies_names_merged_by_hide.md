@@ -10,4 +10,8 @@ Found by the independent check of cuts, with the script `kept_copy_denies_names_
 
 **Test.** `CutsTest.aNameThatIsMergedByHidingIsNotDeniedAndItsZoneIsNotNamed`.
 
-**Cost.** After a `hide`, absent names miss at each replica of the zone above that is behind. `aHeldDenialComesBackUnaskedAfterAHide` shows that this ends by itself.
+**Cost.** After a `hide` of names that the zone above answers, absent names miss at each replica of the zone above that is behind. `aHeldDenialComesBackUnaskedAfterAHide` shows that this ends by itself.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. Whole and partial replicas that were current kept their denials and wildcards through a `hide`, a cut and a restart. A replica that was behind lost both for the outage, though nothing had been merged: see `unrelated_hide_stops_replicas_wildcard`.

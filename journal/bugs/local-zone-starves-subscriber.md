@@ -11,3 +11,7 @@ Found by the check of fleets and sites. It is KC17.
 **Test.** `LocalZoneTest.aSubscriberBehindAHubThatCoversItsZoneGetsItWhole`.
 
 **Cost.** That origin's feed crosses the hub's link once more for each such island, which tries the hub again each hour. An island at 0.5.0 ignores the message.
+
+## What an independent check then tried
+
+An independent check subscribed behind a covering hub while the origin was cut off, and then sent an update a second. The subscriber got the origin's zone whole, and never showed the hub's records. Its other zone skipped no serial.

@@ -11,3 +11,7 @@ Found by the independent check of moves, with the script `move_forgets_no_update
 **Test.** The same two of `StandingTest`.
 
 **Cost.** None beyond that.
+
+## What an independent check then tried
+
+An independent check moved such a zone there and back, and updates were refused at both islands. Moves to and from a live island at 0.5.0 ended, and kept a hidden zone hidden. The setting was lost in both directions.

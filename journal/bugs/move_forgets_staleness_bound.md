@@ -11,3 +11,7 @@ Found by the independent check of moves, with the script `move_forgets_staleness
 **Test.** `StandingTest.settingsPassThroughAnIslandThatNeverAddsTheZone` and `theyReachAZoneThatWasAddedBeforeItsPapers`.
 
 **Cost.** The name and about 10 bytes for each such zone. An island at 0.5.0 passes none on. A catalog's member takes its catalog's bound.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. A live island at 0.5.0 took papers that had a bound, and the move ended.

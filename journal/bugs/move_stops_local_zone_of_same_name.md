@@ -11,3 +11,7 @@ Found by the independent check of moves, with the script `move_stops_local_zone_
 **Test.** `StandingTest.aLocalZoneStaysThoughTheGiverHadOneOfItsName`.
 
 **Cost.** That ceiling is dropped. If a published zone later replaces the local one, others may hold it back under `older-serial`.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. The taker's local zone answered and took an update, and a third island still denied its name.

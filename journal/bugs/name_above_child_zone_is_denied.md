@@ -11,3 +11,7 @@ Found by the independent check of clients, with the script `name_above_child_zon
 **Test.** `CutsTest.aNameAboveAZoneOrASuffixExistsWhereThatIsKnown`.
 
 **Cost.** Up to two probes for each NXDOMAIN. A signed zone still gives NXDOMAIN to a query with DO, since it has no other proof.
+
+## What an independent check then tried
+
+An independent check asked for names above two undelegated zones at the origin, a whole replica and a partial one. All gave NODATA, also after a restart, and NXDOMAIN once the zones were removed. After a `hide`, only the origin gave NODATA.

@@ -11,3 +11,7 @@ Found by the independent check of moves, with the script `new_site_starts_below_
 **Test.** `StandingTest.aZoneThatIsAddedBeforeItsPapersPassesARemovedZonesSerial`. No test has the signed case.
 
 **Cost.** The step counts as an update, so the next load needs a fresh export.
+
+## What an independent check then tried
+
+An independent check updated and killed a site before its papers came. The zone moved past the old serial, kept the update, and stayed above it after a rebuilding. A signed zone waited for its signer, and was served after a load. Its alarm wrongly said that the island had been restored.

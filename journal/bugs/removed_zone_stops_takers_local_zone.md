@@ -11,3 +11,7 @@ Found by the independent check of moves, with the script `removed_zone_stops_tak
 **Test.** `StandingTest.aLocalZoneStaysThoughTheGiverHadOneOfItsName`.
 
 **Cost.** The same.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. The local zone answered and took an update after the move.

@@ -13,3 +13,7 @@ Found by the independent check of moves, with the script `restart_while_hidden_s
 **Cost.** Such an island hears of the `hide`, and of other changes, only after its next acknowledgement has come.
 
 Having the subscriber keep its replica and ask was rejected: it must drop a hidden zone when it hears. A list that is queued before anything is overdue still ends the replica.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. With only the way back broken, a subscriber did not hear of a `hide` until that was mended. Version 0.5.0 did the same.

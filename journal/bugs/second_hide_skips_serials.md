@@ -11,3 +11,7 @@ Found by an independent check, with the script `second_hide_skips_serials`.
 **Test.** `PartingTest.norDoesHidingAfterAMoveOrAnotherHide`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. A name that was added and deleted during the first of two hides did not appear in the subscriber's history.

@@ -13,3 +13,7 @@ Found by the independent check of moves, with the script `second_move_strands_fi
 **Cost.** One stored deed for each zone that is kept.
 
 Taking any island's receipt was rejected: every subscriber knows the digest, and could delete the only copy.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. Moves there, back and there again each ended with the giver dropping its copy.

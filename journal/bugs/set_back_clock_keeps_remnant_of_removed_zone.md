@@ -11,3 +11,7 @@ Found by an independent check, with the script of this name. It is KC24.
 **Test.** `CutsTest.aRemovedZoneGoesThoughItsLastReplyWasDatedAhead`.
 
 **Cost.** See that rule.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. It tried no other input.

@@ -13,3 +13,7 @@ Found by the work on [subscribers through a move](../subscribers-through-a-move.
 **Cost.** One copy and its history until the papers come.
 
 Updates that are made while the suffix is still closed are not sent one by one. The zone cannot go on from the giver's sequence, so a subscriber's older history may be dropped.
+
+## What an independent check then tried
+
+An independent check read the change. It added zones ahead of their papers at a new site, and they reached headquarters. It did not try that with a subscriber that was away.

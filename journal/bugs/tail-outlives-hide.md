@@ -13,3 +13,7 @@ Found by the independent check of the mend for moves, which had brought it.
 **Cost.** A subscriber that is behind keeps its withheld replica until the suffix is opened.
 
 Waiting under every mark was rejected. The mark of an awaited zone would stall each ordinary move's subscribers, and a new holder that is itself behind would wait for its own list. So the tail still goes until the old origin has the receipt, or hears of the `hide`.
+
+## What an independent check then tried
+
+An independent check hid a moved zone during a subscriber's blackout, and found no trace of its private name in the subscriber's files. When the suffix then moved on to an island that was out of reach, the old origin sent the tail after all: see `second_move_lets_hidden_tail_out`.

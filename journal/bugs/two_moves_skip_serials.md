@@ -15,3 +15,7 @@ Found by the work on [subscribers through a move](../subscribers-through-a-move.
 At first the hourly question undid it: the subscriber told the second origin that it needed no tail, as its replica was still the first one's.
 
 A zone that leaves one island twice still skips, as `norDoesAZoneThatLeavesOneIslandTwice` shows. By reading, so does one whose first taker passes it on without a tail, or whose subscriber is cut off only between the moves.
+
+## What an independent check then tried
+
+An independent check moved a zone twice in one blackout, killing all four islands after each move, and again with every link through one hub. The subscriber had every serial. A subscriber at 0.5.0 caught up by a fresh copy.

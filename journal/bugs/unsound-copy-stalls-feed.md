@@ -11,3 +11,7 @@ Found by the check of ceilings and bases. It is KC7.
 **Test.** `LoneAuditTest.aCopyOfAnUnsoundZoneHoldsUpNoOtherZone`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check read the change, and saw that its test lost only its mark as a known bug. It did not make an unsound zone on real gateways.

@@ -13,3 +13,7 @@ Found by the independent check of moves, with the script `upgrade_in_outage_stop
 **Cost.** If the link fails between that acknowledgement and the briefing that follows it, the site denies as 0.5.0 did.
 
 The first try changed nothing: the claims were worked out before the question was put, and not again.
+
+## What an independent check then tried
+
+An independent check ran its script on real gateways, and it passed. Local wildcards under headquarters' suffix, another site's suffix and no suffix all answered after an upgrade in an outage.

@@ -13,3 +13,7 @@ Found by the independent check of cuts.
 **Cost.** A local zone's wildcards, DNAMEs and delegations miss until that first list. That includes an island which is upgraded in an outage and had never followed the holder.
 
 Missing in every state was rejected: one restore of headquarters would stop every site's wildcards. A local zone that is added, or first hears a list, in the middle of a move or closure still knows no former cuts.
+
+## What an independent check then tried
+
+An independent check moved a zone below a local wildcard, with a cut and a restart. Its names missed meanwhile, and the wildcard answered the rest. A new party with a suffix above a local zone stopped its working wildcard and DNAME, which 0.5.0 goes on answering: see `new_party_stops_local_wildcard`.
