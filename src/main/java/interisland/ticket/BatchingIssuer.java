@@ -231,7 +231,9 @@ public final class BatchingIssuer implements TicketIssuer {
       byte[] fingerprint = terms.ids().fingerprint(application);
       Ticket ticket = terms.stored().latest(application, fingerprint);
       boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
-      if (rebuilding && application.question().confirm()) {
+      // The log notes a repeated confirmation, unless a full disk may have stopped it.
+      boolean noted = ticket != null && !replica.log().diskNearlyFull();
+      if ((rebuilding || noted) && application.question().confirm()) {
         log.add(miss, false);
       } else if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);

@@ -64,16 +64,20 @@ final class Resolution {
   }
 
   void wake(Name name, Arrival arrival) {
+    long through = late.arrived(name, arrival, ticketStore.issued());
     if (ticketStore.open() > 0) {
-      wakes.add(
-          new Wake(
-              name, arrival, replica.time(), late.arrived(name, arrival, ticketStore.issued())));
+      wakes.add(new Wake(name, arrival, replica.time(), through));
     }
   }
 
   /** Notes a new ticket that is pending. */
   void waits(Ticket ticket) {
     late.waits(ticket, ticket.awaited());
+  }
+
+  /** Notes that a pending ticket was given out again. */
+  void repeated(Ticket ticket) {
+    late.repeated(ticket, wakes.firstName() != null);
   }
 
   void wakeWithin(Name apex) {
@@ -120,7 +124,7 @@ final class Resolution {
     for (Ticket ticket : tickets) {
       Question question = ticket.question();
       Fate fate =
-          question.confirm() && ticket.number() > wake.through()
+          late.passesOver(ticket, wake)
               ? ofLater.computeIfAbsent(question, _ -> decide(question, NO_REPLY))
               : fates.computeIfAbsent(question, _ -> decide(question, wake));
       if (fate.awaited == null) {
@@ -134,6 +138,7 @@ final class Resolution {
 
   void answer(Ticket ticket, boolean homeless) {
     ticketStore.answer(ticket, homeless, replica.elapsed());
+    late.answered(ticket);
     // The read fence then keeps any node from calling the ticket pending once another has shown it.
     replica.makeView();
     delivered.accept(ticket.application());

@@ -46,7 +46,9 @@ enum TicketTable {
   /** Inbox and the last seq of a page, for its {@link ReaderPlaces}. */
   PAGE_ENDS(25),
   /** Name, to the number of a ticket; see {@link LateTickets}. */
-  LATE_TICKETS(26);
+  LATE_TICKETS(26),
+  /** By number, the pending tickets that were asked for again; see {@link LateTickets}. */
+  REPEATED_TICKETS(27);
 
   private final int code;
 

@@ -394,6 +394,9 @@ public final class Tickets implements StateModule<TicketCommand> {
     boolean confirming = answer.status() != Answer.Status.MISS;
 
     boolean spent = ticket.answered();
+    if (!spent) {
+      loaded().resolution.repeated(ticket);
+    }
     return new TicketCommand.Granted(
         ticketStore.ids.id(ticket),
         missed ? partials.want(answer.last(), question.type(), confirming) : null,

@@ -145,10 +145,11 @@ public record Restoration(
               made.directory().restored();
               // The feeds list each zone in the epoch that it has by then.
               renewed.addAll(RestoredZones.renew(made, leap, serials, replaced));
+              // First, or the restart of the streams would pass for the origins' doing.
+              made.partials().restored();
               made.transport().restored();
               made.feeds().restored();
               made.feeds().keepSerials(serials.keySet());
-              made.partials().restored();
               made.tickets().restored();
               made.upstream().restored();
 

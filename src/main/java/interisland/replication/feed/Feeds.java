@@ -103,7 +103,11 @@ public final class Feeds implements StateModule<FeedCommand> {
       Directory directory,
       OwnSuffixes suffixes) {
     context = new Context(replica, ledger, transport, directory, suffixes);
-    serving = new Serving(context, () -> registry().topology());
+    serving =
+        new Serving(
+            context,
+            () -> registry().topology(),
+            (island, apex) -> listeners.stream().anyMatch(each -> each.servesNames(island, apex)));
     replicas = new Replicas(context, () -> registry().claims, new Broadcast());
     Branches branches = new Branches(context, replicas, serving);
     heartbeats =

@@ -18,6 +18,7 @@ import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.LocalZones;
+import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,7 +56,11 @@ final class Keeper implements PartialListener {
       wishes.put(new Wish(answer.last(), Type.A, now, true));
       wishes.setTries(answer.last(), 1);
     }
-    for (Need need : Need.allOf(zones, answer.chain().getFirst())) {
+    Name first = answer.chain().getFirst();
+    if (isOwn(zones, first)) {
+      wishes.put(new Wish(first, Type.A, now, true));
+    }
+    for (Need need : Need.allOf(zones, first)) {
       Zone zone = need.zone();
       if (zone != null) {
         expiry.recall(new HeldName(zone.apex(), need.name()));
@@ -95,25 +100,47 @@ final class Keeper implements PartialListener {
     if (home == null || !isKeepable(home) || !holding.isWanted() || isIdle(holding.usedAt())) {
       return List.of();
     }
-    List<Runnable> steps = new ArrayList<>();
-    for (Need need : Need.allOf(zones, held.name())) {
-      stepFor(zones, need, holding.usedAt()).ifPresent(steps::add);
-    }
-    if (home.whole()) {
-      stepForTarget(holding).ifPresent(steps::add);
-    }
+    List<Runnable> steps = stepsForNeeds(zones, held.name(), holding.usedAt());
     if (isStranded(zones, held, home)) {
       steps.add(() -> holdings.remove(held));
     }
     return steps;
   }
 
-  /** A feed brings no target along with an alias, so even one that a resolver has is asked for. */
-  private Optional<Runnable> stepForTarget(Holding alias) {
-    Answer answer = partials.outline(alias.held().name(), Type.A);
-    return answer.missesTarget() && wishes.get(answer.last()) == null
-        ? Optional.of(() -> wishes.put(new Wish(answer.last(), Type.A, alias.usedAt(), false)))
-        : Optional.empty();
+  /** An own zone's name has no holding, so its wish stays, for the sake of its targets. */
+  private Optional<Runnable> stepForOwn(Zones zones, Wish wish) {
+    if (isIdle(wish.usedAt())) {
+      return Optional.of(() -> wishes.remove(wish.name()));
+    }
+    List<Runnable> steps = stepsForNeeds(zones, wish.name(), wish.usedAt());
+    return steps.isEmpty() ? Optional.empty() : Optional.of(() -> steps.forEach(Runnable::run));
+  }
+
+  private List<Runnable> stepsForNeeds(Zones zones, Name name, long usedAt) {
+    List<Runnable> steps = new ArrayList<>();
+    List<Need> needs = Need.allOf(zones, name);
+    needs.forEach(need -> stepFor(zones, need, usedAt).ifPresent(steps::add));
+    if (needs.size() > 1) {
+      Answer answer = partials.outline(name, Type.A);
+      if (Need.lacksTarget(zones, answer)
+          && !comesAlong(zones, answer)
+          && wishes.get(answer.last()) == null) {
+        steps.add(() -> wishes.put(new Wish(answer.last(), Type.A, usedAt, false)));
+      }
+    }
+    return steps;
+  }
+
+  /**
+   * Whether a reply brings the missing target with its alias, as it does within one origin. A feed
+   * brings none. Any other target is asked for, even if a resolver has it.
+   */
+  private static boolean comesAlong(Zones zones, Answer answer) {
+    Zone home = zones.enclosing(answer.chain().getFirst());
+    return home != null
+        && !home.whole()
+        && answer.chain().stream()
+            .allMatch(link -> home.info().origin().equals(Misses.islandOf(zones, link)));
   }
 
   /** What a whole replica lacks of the zones above it. */
@@ -131,13 +158,16 @@ final class Keeper implements PartialListener {
 
   Optional<Runnable> stepFor(Wish wish) {
     Name name = wish.name();
-    if (wishes.tries(name) == Wishes.MAX_TRIES && mayGiveWay(name)) {
+    Zones zones = replica.zones().snapshot();
+    if (wish.ordered() && isOwn(zones, name)) {
+      return stepForOwn(zones, wish);
+    }
+    if ((wishes.wasMet(name) || wishes.tries(name) == Wishes.MAX_TRIES) && mayGiveWay(name)) {
       return isIdle(wish.usedAt()) ? Optional.of(() -> wishes.remove(name)) : Optional.empty();
     }
     if (isMet(wish)) {
       return Optional.of(() -> fulfil(wish));
     }
-    Zones zones = replica.zones().snapshot();
     int tries = wishes.tries(name);
     // Nobody can be asked for an awaited name yet, but its holder must be inquired after.
     boolean awaited = Misses.isAwaited(zones, Misses.anchor(zones, name, wish.type()));
@@ -218,6 +248,15 @@ final class Keeper implements PartialListener {
   }
 
   private boolean isMet(Wish wish) {
+    Zones zones = replica.zones().snapshot();
+    if (wish.ordered() && isOwn(zones, wish.name())) {
+      return false;
+    }
+    if (Overrides.has(zones, wish.name())) {
+      // A lookup would show the override, whatever the zones hold.
+      Zone source = Misses.source(zones, Misses.anchor(zones, wish.name(), wish.type()));
+      return source != null && !source.info().withheld() && source.verdict(wish.name()) != null;
+    }
     Answer answer = partials.outline(wish.name(), wish.type());
     return answer.chain().size() > 1
         || (answer.status() != Answer.Status.MISS && answer.status() != Answer.Status.REFUSED);
@@ -227,14 +266,15 @@ final class Keeper implements PartialListener {
   private void fulfil(Wish wish) {
     if (!wish.ordered() && mayGiveWay(wish.name())) {
       // The row stays, so that the name is not wished for again once it has been pushed out.
-      wishes.setTries(wish.name(), Wishes.MAX_TRIES);
+      wishes.setMet(wish.name());
       return;
     }
     long usedAt = wish.ordered() ? replica.elapsed() : wish.usedAt();
     wishes.remove(wish.name());
-    listNeeds(replica.zones().snapshot(), wish.name(), usedAt);
+    Zones zones = replica.zones().snapshot();
+    listNeeds(zones, wish.name(), usedAt);
     Answer answer = partials.outline(wish.name(), Type.A);
-    if (wish.ordered() && answer.missesTarget() && comesFromAbroad(answer.last())) {
+    if (wish.ordered() && Need.lacksTarget(zones, answer) && comesFromAbroad(answer.last())) {
       wishes.put(new Wish(answer.last(), Type.A, usedAt, true));
     }
   }
@@ -242,6 +282,11 @@ final class Keeper implements PartialListener {
   private boolean mayGiveWay(Name name) {
     Zone source = Misses.source(replica.zones().snapshot(), name);
     return source != null && Delegations.isResolvers(source);
+  }
+
+  private boolean isOwn(Zones zones, Name name) {
+    Zone source = Misses.source(zones, name);
+    return source != null && source.whole() && source.info().origin().equals(replica.island());
   }
 
   /** False for a name of an own resolver, which keeps its own list. */

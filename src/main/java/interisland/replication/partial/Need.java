@@ -7,6 +7,7 @@ import interisland.replication.partial.wire.ProofNames;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,9 +36,28 @@ record Need(@Nullable Zone zone, Name name) {
         needs.add(new Need(zones.get(proof.apex()), proof.name()));
       }
       Verdict verdict = zone.verdict(link);
-      link = verdict == null ? null : ReplyWriter.target(link, verdict);
+      link = verdict == null || isEndless(verdict) ? null : ReplyWriter.target(link, verdict);
     }
     return needs;
+  }
+
+  /** Whether an alias's target is missing, and the chain could come to an end. */
+  static boolean lacksTarget(Zones zones, Answer answer) {
+    if (!answer.missesTarget()) {
+      return false;
+    }
+    Name alias = answer.chain().get(answer.chain().size() - 2);
+    Zone zone = zones.enclosing(alias);
+    Verdict verdict = zone == null ? null : zone.verdict(alias);
+    return verdict == null || !isEndless(verdict);
+  }
+
+  /** Whether a DNAME leads below itself, so that each target has another. */
+  private static boolean isEndless(Verdict verdict) {
+    return verdict.kind() == Verdict.Kind.REDIRECTED
+        && verdict.records().stream()
+            .filter(record -> record.type() == Type.DNAME)
+            .anyMatch(record -> Name.fromWire(record.data()).isWithin(record.owner()));
   }
 
   /** The type whose lookup reads this verdict. */

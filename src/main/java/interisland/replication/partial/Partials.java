@@ -105,9 +105,14 @@ public final class Partials implements StateModule<PartialCommand> {
           }
 
           @Override
+          public boolean servesNames(String island, Name apex) {
+            return subscriptions.servesNames(island, apex);
+          }
+
+          @Override
           public void suffixesMoved() {
             asking.suffixesMoved();
-            keeper.zoneChanged(Name.ROOT);
+            keeper.wishes.retryUnmet();
           }
 
           @Override

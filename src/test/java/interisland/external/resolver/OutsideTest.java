@@ -1441,4 +1441,20 @@ class OutsideTest {
     world.scheduler.runFor(15_000);
     assertThat(status("other.earth.", Type.A)).isEqualTo(Status.MISS);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAliasIsFollowedToAnotherIslandsResolver(boolean own) {
+    Island holder = own ? mars : new Island(world, "luna");
+    String apex = own ? "mars." : "luna.";
+    String alias = "www." + apex;
+    holder.create(apex, alias + " 60 IN A 10.0.0.1");
+    fetch(mars, "www.earth.", alias);
+    mars.replica.entry(() -> mars.partials.keep(mars.lookUp(alias)));
+    holder.edit(apex, "-" + alias + " 60 IN A 10.0.0.1", "+" + alias + " 60 IN CNAME other.earth.");
+    world.scheduler.runFor(15_000);
+
+    assertThat(answer(alias, Type.A).last()).isEqualTo(Name.of("other.earth."));
+    assertThat(status(alias, Type.A)).isEqualTo(Status.OK);
+  }
 }

@@ -10,6 +10,7 @@ import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Scheduler;
 import interisland.cluster.log.Member;
+import interisland.cluster.member.Founding;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -32,10 +33,18 @@ import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.LastUpdates;
 import interisland.replication.feed.ListedEpochs;
+import interisland.replication.partial.ask.Arrival;
+import interisland.replication.partial.ask.Asking;
+import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.ask.PartialListener;
 import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.ZoneLists;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketReader;
+import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
@@ -57,6 +66,7 @@ import org.xbill.DNS.Type;
 /** After a restore, each serial that a client can see has risen, or its zone is withheld. */
 class RestorationTest {
   private static final Name EARTH = Name.of("earth.");
+  private static final Name MARS = Name.of("mars.");
   private static final Name SHOP = Name.of("shop.earth.");
   private static final List<Member> VOTERS = List.of(new Member("only", "127.0.0.1:1"));
   private static final String ZONE = "earth. 60 SOA ns a 7 1 1 1 1\n NS ns\n";
@@ -257,6 +267,59 @@ class RestorationTest {
               .extracting(TicketReader.Slip::id)
               .containsExactly(id);
         });
+  }
+
+  @Test
+  void anOriginIsNotSuspectedOfTheRestartThatOurRestoreCauses() {
+    Path backup;
+    try (RocksDisk disk = newDisk()) {
+      Path formed = form(ZONE, 0, List.of());
+      backup =
+          Founding.refound(
+              disk,
+              formed,
+              VOTERS,
+              (store, into) -> {
+                Island island = Offline.island("earth", store, Curves.REAL, epoch);
+                island.state().restore(formed, 0, VOTERS);
+                island.state().found(epoch, epoch);
+                holdANameOfMars(island);
+                island.state().finishEntry();
+                island.state().checkpoint(into).run();
+                return new byte[32];
+              });
+    }
+    openPaused(
+        restore(backup, 0, Map.of()),
+        island -> {
+          Asking asking =
+              new Asking(
+                  island.state(),
+                  island.transport(),
+                  ZoneLists.of(island.feeds()),
+                  new Holdings(island.state().store()),
+                  new PartialListener() {
+                    @Override
+                    public void arrived(Name name, Arrival arrival) {}
+
+                    @Override
+                    public void zoneChanged(Name apex) {}
+                  });
+          asking.reload();
+          assertThat(zone(MARS).info().withheld()).isTrue();
+          assertThat(asking.isSuspect("mars", MARS)).isFalse();
+        });
+  }
+
+  private void holdANameOfMars(Island island) {
+    Zone whole = ZoneFiles.parse(ZONE.replace("earth", "mars"), "z");
+    var zones = island.state().zones();
+    Head head = ReplySection.head(1, 1);
+    zones.installPartial(MARS, new ZoneInfo("mars", 1000, 0, false), head);
+    zones.hold(MARS, MARS, whole.verdict(MARS));
+    zones.advance(MARS, requireNonNull(whole.soa()), head);
+    var _ = island.partials().want(Name.of("www.mars."), Type.A, false);
+    var _ = island.partials().apply(new PartialCommand.Ask("mars", 1000));
   }
 
   private Path restoredSigned() {

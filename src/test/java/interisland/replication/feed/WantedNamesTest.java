@@ -126,6 +126,51 @@ class WantedNamesTest {
   }
 
   @Test
+  void anOverriddenNameComesBackWithItsZone() {
+    preload(HOST);
+    contact();
+    mars.order(
+        new PartialCommand.SetOverride(
+            Name.of(HOST), List.of(RecordText.parse(HOST + " 60 IN A 10.9.9.9"))));
+    earth.replica.entry(() -> earth.remove(Name.of("earth.")));
+    contact();
+    earth.replica.entry(() -> earth.create("earth.", 3, 50));
+    contact();
+
+    sea.network.open = (_, _) -> false;
+    mars.order(new PartialCommand.SetOverride(Name.of(HOST), List.of()));
+
+    assertThat(status(HOST, Type.A)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aDnameThatPointsBelowItselfIsNotFollowedOnAndOn() {
+    earth.change("earth.", List.of(), "d.earth. 60 IN DNAME x.d.earth.");
+    preload("www.d.earth.");
+    contact();
+
+    assertThat(partials.requestsSent()).isOne();
+  }
+
+  @Test
+  void aHeldNameDoesNotGiveWayToTheCopyThatWasKeptForAnotherIsland() {
+    luna.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    contact();
+    for (int i = 0; i < 100; i++) {
+      earth.change("earth.", List.of(), "n%d.earth. 60 IN TXT %0200d".formatted(i, i));
+      sea.run(100);
+    }
+    preload(HOST);
+    contact();
+    sea.network.bytesPerSecond = 2000;
+
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+
+    assertThat(sea.scheduler.runUntil(() -> status(HOST, Type.A) != Status.OK, 70_000)).isFalse();
+    assertThat(mars.zone("earth.").whole()).isTrue();
+  }
+
+  @Test
   void anAliasIsFollowedToAnotherIsland() {
     earth.change("earth.", List.of(), "al.earth. 60 IN CNAME host1.luna.");
     preload("al.earth.");

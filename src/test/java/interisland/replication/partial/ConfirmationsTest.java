@@ -279,4 +279,42 @@ class ConfirmationsTest {
 
     assertThat(next).isNotDone();
   }
+
+  @Test
+  void aRepeatedConfirmationWaitsForOneMoreRequestHoweverOftenItIsMade() {
+    earth.create("earth.");
+    mars.copy(earth, "earth.");
+    world.network.delayMs = 10_000;
+    String ticket = mars.ask(host(1), NAME, true);
+    for (int i = 0; i < 4; i++) {
+      world.scheduler.runFor(8000);
+      assertThat(mars.isAnswered(ticket)).isFalse();
+      assertThat(mars.ask(host(1), NAME, true)).isEqualTo(ticket);
+    }
+    world.scheduler.runFor(12_000);
+
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
+  }
+
+  @Test
+  void aLateTicketThatAFeedAnsweredCostsTheNextNoSecondRequest() {
+    earth.create("earth.");
+    mars.copy(earth, "earth.");
+    world.network.delayMs = 10_000;
+    mars.ask(host(1), NAME, true);
+    world.scheduler.runFor(2000);
+    mars.ask(host(2), NAME, true);
+    earth.edit("earth.", "+" + ADDRESS);
+    mars.copy(earth, "earth.");
+    world.scheduler.runFor(40_000);
+    earth.edit("earth.", "-" + ADDRESS);
+    mars.copy(earth, "earth.");
+
+    String ticket = mars.ask(host(3), NAME, true);
+    world.scheduler.runFor(60_000);
+
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
+  }
 }

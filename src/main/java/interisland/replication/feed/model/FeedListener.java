@@ -22,6 +22,11 @@ public interface FeedListener {
     return false;
   }
 
+  /** Whether this island keeps names of its zone current at that one. */
+  default boolean servesNames(String island, Name apex) {
+    return false;
+  }
+
   /** Suffixes have changed hands, and the replicas have followed. */
   default void suffixesMoved() {}
 

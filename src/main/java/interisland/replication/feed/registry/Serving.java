@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,11 @@ public final class Serving {
   public final StandIns standIns;
   private final Context context;
   private final Supplier<FeedTopology> topology;
+  private final BiPredicate<String, Name> holdsNames;
 
-  public Serving(Context context, Supplier<FeedTopology> topology) {
+  public Serving(
+      Context context, Supplier<FeedTopology> topology, BiPredicate<String, Name> holdsNames) {
+    this.holdsNames = holdsNames;
     this.topology = topology;
     this.context = context;
     standIns = new StandIns(context, topology);
@@ -257,7 +261,8 @@ public final class Serving {
       subscriber.cursors.put(
           id,
           new Cursor(
-              Cursor.Spot.awaitingCopy(leastCopy(feed, subscriber.island, listing.apex())),
+              Cursor.Spot.awaitingCopy(
+                  leastCopy(feed, subscriber.island, listing.apex(), needsAfter)),
               0,
               needsAfter,
               new TreeMap<>(),
@@ -279,14 +284,22 @@ public final class Serving {
         && (cursor == null || cursor.holdsHistory());
   }
 
-  /** Only a zone's followers and their hubs need start from its first copy, which may be old. */
-  private long leastCopy(Feed feed, String subscriber, Name apex) {
+  /**
+   * Only a zone's followers and their hubs need start from its first copy, which may be old. Any
+   * other island that holds names of the zone gets a fresh one, as they would miss until an older
+   * one had caught up.
+   */
+  private long leastCopy(Feed feed, String subscriber, Name apex, long head) {
     List<String> followers = feed.followers.of(apex);
-    return followers.isEmpty()
-            || followers.contains(subscriber)
-            || !Collections.disjoint(topology.get().behind(feed.origin, subscriber), followers)
-        ? 0
-        : feed.followers.first(apex) + 1;
+    if (!followers.isEmpty()
+        && (followers.contains(subscriber)
+            || !Collections.disjoint(topology.get().behind(feed.origin, subscriber), followers))) {
+      return 0;
+    }
+    if (holdsNames.test(subscriber, apex)) {
+      return head;
+    }
+    return followers.isEmpty() ? 0 : feed.followers.first(apex) + 1;
   }
 
   public void acknowledge(Feed feed, FeedSubscriber subscriber, Control.Acknowledge acknowledge) {

@@ -25,11 +25,15 @@ final class ReplyTrail {
     }
   }
 
+  private final Store store;
+  private final byte[] startKey;
   private final StoredQueue steps;
   private final RequestCounts applied;
 
   ReplyTrail(Store store, String island, RequestCounts applied) {
     steps = new StoredQueue(store, PartialTable.REPLY_TRAIL.key(island).toBytes());
+    this.store = store;
+    startKey = PartialTable.TRAIL_START.key(island).toBytes();
     this.applied = applied;
   }
 
@@ -40,12 +44,18 @@ final class ReplyTrail {
     }
     if (reply.late() <= applied.late) {
       dropBefore(reply.number());
+      setStart(0);
+    } else if (store.get(startKey) == null) {
+      setStart(reply.number());
     }
     steps.add(new Step(reply.number(), applied.previous).toBytes());
   }
 
   /** Whether the next late reply follows one of these. It forgets those before that one. */
   boolean leadsTo(LateReply reply) {
+    if (reply.after() < start()) {
+      return true;
+    }
     dropBefore(reply.after());
     Step step =
         steps.isEmpty() ? new Step(applied.replies, applied.previous) : Step.read(steps.first());
@@ -54,6 +64,17 @@ final class ReplyTrail {
 
   void clear() {
     steps.clear();
+    setStart(0);
+  }
+
+  /** The replies before this one were taken by release 0.5, which kept no trail. */
+  private long start() {
+    byte[] row = store.get(startKey);
+    return row == null ? Long.MAX_VALUE : new ByteReader(row).varint();
+  }
+
+  private void setStart(long number) {
+    store.put(startKey, new ByteWriter().varint(number).toBytes());
   }
 
   private void dropBefore(long number) {

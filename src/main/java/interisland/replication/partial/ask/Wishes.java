@@ -72,6 +72,8 @@ public record Wishes(Store store) {
   public void put(Wish wish) {
     if (get(wish.name) == null) {
       addToCount(1);
+    } else if (wish.ordered) {
+      forgetMet(wish.name);
     }
     store.put(key(PartialTable.WISHES, wish.name), wish.value());
   }
@@ -81,6 +83,22 @@ public record Wishes(Store store) {
       addToCount(-1);
       store.delete(key(PartialTable.WISHES, name));
       store.delete(key(PartialTable.WISH_TRIES, name));
+      forgetMet(name);
+    }
+  }
+
+  /** Whether a resolver has sent the name since its zone last changed. */
+  public boolean wasMet(Name name) {
+    return store.probe(key(PartialTable.WISHES_MET, name)) != null;
+  }
+
+  public void setMet(Name name) {
+    store.put(key(PartialTable.WISHES_MET, name), new byte[0]);
+  }
+
+  private void forgetMet(Name name) {
+    if (wasMet(name)) {
+      store.delete(key(PartialTable.WISHES_MET, name));
     }
   }
 
@@ -103,7 +121,17 @@ public record Wishes(Store store) {
 
   /** Has the wishes at or below a name asked for anew. */
   public void retryWithin(Name name) {
-    byte[] prefix = key(PartialTable.WISH_TRIES, name);
+    deleteWithin(PartialTable.WISH_TRIES, name);
+    deleteWithin(PartialTable.WISHES_MET, name);
+  }
+
+  /** Has every wish that was never met asked for anew. */
+  public void retryUnmet() {
+    deleteWithin(PartialTable.WISH_TRIES, Name.ROOT);
+  }
+
+  private void deleteWithin(PartialTable table, Name name) {
+    byte[] prefix = key(table, name);
     if (!isEmpty() && Page.read(store, prefix, Store.after(prefix), 0).next() != null) {
       store.deletePrefix(prefix);
     }

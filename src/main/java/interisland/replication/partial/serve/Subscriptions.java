@@ -447,6 +447,11 @@ public final class Subscriptions implements Ledger.Listener {
     return hasRows(Watches.at(apex, name).from());
   }
 
+  public boolean servesNames(String island, Name apex) {
+    NameSubscriber subscriber = subscribers.get(island);
+    return subscriber != null && subscriber.zones().containsKey(apex);
+  }
+
   /** The zones that have ranges still to be marked. */
   public Set<Name> unmarkedZones() {
     return unmarkedZones;

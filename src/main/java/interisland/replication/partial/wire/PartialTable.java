@@ -85,7 +85,11 @@ public enum PartialTable {
   /** Asking: a name's tree key, to how often its wish has been asked for. */
   WISH_TRIES(45),
   /** Asking: how many wishes there are. */
-  WISH_COUNT(46);
+  WISH_COUNT(46),
+  /** Asking: for each origin, the number of the reply before which its trail knows nothing. */
+  TRAIL_START(61),
+  /** Asking: the wishes that a resolver has met once. */
+  WISHES_MET(62);
 
   private final int code;
 

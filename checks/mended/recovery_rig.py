@@ -1,0 +1,1 @@
+../known/recovery_rig.py
