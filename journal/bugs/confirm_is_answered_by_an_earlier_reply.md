@@ -13,3 +13,7 @@
 **Cost.** One more round trip for such a ticket. A name still has one request outstanding.
 
 **A lead that was right.** A gateway that had gone back to its checkpoint gave out, for `confirm=true`, a ticket that it had shown as answered. `BatchingIssuer` now leaves such lookups to the log until the store has caught up. The test is `aGatewayThatRebuildsItsTicketsGivesNoOldOneToConfirm`.
+
+## What an independent check then tried
+
+An independent check saw the script pass. A host that repeated the very same lookup got its pending ticket again, and the older denial (`repeated_confirm_gets_earlier_denial`). A note whose tickets a feed had answered stayed stored, and cost a later lookup a second request (`old_late_mark_costs_second_request`). The gateway that rebuilds its tickets was only read.

@@ -11,3 +11,7 @@
 **Test.** `FormerLocalZoneTest`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The name was answered after the zone had been handed back, with no alarm.

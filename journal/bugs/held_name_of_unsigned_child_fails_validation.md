@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.eachLabelUpToASignedZoneIsHeld`.
 
 **Cost.** A few names a zone.
+
+## What an independent check then tried
+
+An independent check saw Unbound answer the name with the link down. A miss in such a zone was still one request, and its reply was about 400 bytes longer than with 0.5.0.

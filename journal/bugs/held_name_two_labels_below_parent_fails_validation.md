@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.eachLabelUpToASignedZoneIsHeld`.
 
 **Cost.** A few names a zone.
+
+## What an independent check then tried
+
+An independent check saw Unbound validate the name with the link down. A miss for an alias into such a zone was still one request.

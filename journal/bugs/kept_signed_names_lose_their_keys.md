@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.aSignedZoneThatTurnsPartialKeepsItsApex`.
 
 **Cost.** A few names a zone.
+
+## What an independent check then tried
+
+An independent check ran the script, and all three answers validated. A name that was preloaded just after `unsubscribe`, in the same outage, came with its keys. So did one of an unsigned child, behind a hub.

@@ -11,3 +11,7 @@
 **Test.** `OutsideTest.theOutsideTargetOfAWholeZonesHeldAliasIsAskedForOnce`.
 
 **Cost.** One request and two rows for each such target.
+
+## What an independent check then tried
+
+An independent check saw the script pass, and the same with a third island's whole zone. The alias was not followed if that zone was held name by name, or was the island's own (`moved_alias_elsewhere_is_not_followed`).

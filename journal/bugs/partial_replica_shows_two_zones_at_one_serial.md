@@ -11,3 +11,7 @@
 **Test.** `MissesTest.fetchedNamesShowAtAnotherOriginsSerialOnlyIfTheZoneIsTheSame`.
 
 **Cost.** Eight bytes a seal.
+
+## What an independent check then tried
+
+An independent check ran the script, and the name missed under `older-serial`. An island of 0.5.0 followed the longer seals, and a new island followed those of 0.5.0, with no alarm.

@@ -15,3 +15,7 @@ Script: `preload_before_whole_copy_keeps_nothing`. Found by the independent chec
 ## The fix
 
 [A wanted name is a stored wish](../wanted-names.md). The tests are `WantedNamesTest.aPreloadThatAWholeCopyOvertakesIsKept` and `KeptAliasesTest.soItIsIfThatZoneTurnsPartialByAnOrderOfItsOwn`.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. Both preloaded names were answered in the outage.

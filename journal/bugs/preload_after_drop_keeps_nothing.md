@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.aPreloadTakesBackADrop`.
 
 **Cost.** One request entry for each such name.
+
+## What an independent check then tried
+
+An independent check saw the script pass. With the origin paused, it dropped 50 outside names and preloaded 20 of them, and 20 stayed. With the preload first and the drop second, none stayed.

@@ -11,3 +11,7 @@
 **Test.** `OutsideTest.aNameThatIsPreloadedAfterItsFirstUseIsNotPushedOut`.
 
 **Cost.** One request entry for each held outside name, at each preload.
+
+## What an independent check then tried
+
+An independent check saw the script pass. A preload of 300 names at a resolver with room for 100 asked for each once, and for nothing afterwards.

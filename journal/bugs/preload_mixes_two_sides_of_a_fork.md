@@ -13,3 +13,7 @@
 **Cost.** Four bytes a late reply, and one small row a reply.
 
 **A lead.** A change that a whole replica passed over did not void the late verdict of that name. `EarlyReplies.passOver` now does so.
+
+## What an independent check then tried
+
+An independent check saw the script pass, and a preload of 300,000 names ask for each once. Preloads and changes crossed a link with 0.5.0 at either end. An island that was upgraded in the middle of a preload threw sound replies away, and made 11,700 requests for 6,500 names (`upgrade_discards_preload_replies_under_way`).

@@ -15,3 +15,7 @@ Script: `preloaded_names_miss_after_split`. Found by the independent check of th
 ## The fix
 
 [A wanted name is a stored wish](../wanted-names.md). The tests are `WantedNamesTest.aNameOfAWholeZoneFollowsASplit` and `aNameOfAWholeZoneFollowsAMerge`.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The preloaded name was answered in the outage.

@@ -13,3 +13,7 @@
 **Cost.** One row for each origin, until it is heard.
 
 **Not done.** Reading every unknown finding as a match would miss an origin that resumed from a snapshot of its memory. So an island whose own disks go back with no restore still suspects its origins.
+
+## What an independent check then tried
+
+An independent check restored a real island after its origin had saved 24 MB of changes, and still got the false `forked-history`, as with 0.5.0. `Restoration` restarted the streams before the mark was stored, while the test did it the other way round. In a trial build with the two calls swapped, the names were answered with no order. The script is `own_restore_still_passes_for_a_fork`.

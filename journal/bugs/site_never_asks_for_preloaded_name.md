@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.aNameThatNobodyCanBeAskedForYetIsAskedForLater`.
 
 **Cost.** See that decision.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The name was answered in the outage.

@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.aSplitSendsTheNewVerdictWithTheDrop`.
 
 **Cost.** Moved names go ahead of bulk requests.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The held name was answered in the outage.

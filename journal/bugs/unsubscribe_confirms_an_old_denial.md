@@ -13,3 +13,7 @@
 **Cost.** One round trip.
 
 **A wrong guess.** The check was first put where all replies are noted. A short reply is noted before its zone's head moves, so seven tests failed.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The ticket showed the saved name, at the serial that saved it.

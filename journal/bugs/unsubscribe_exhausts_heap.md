@@ -11,3 +11,7 @@
 **Test.** `LargeUnsubscribeTest` keeps 160 MB of verdicts in a heap of 96 MiB.
 
 **Cost.** None. The entry still takes time in proportion to the names.
+
+## What an independent check then tried
+
+An independent check ran the script, with a million names in 512 MiB. The gateway answered before and after a restart, and never ran out of heap.

@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.eachLabelUpToASignedZoneIsHeld`.
 
 **Cost.** A few names a zone.
+
+## What an independent check then tried
+
+An independent check saw Unbound validate the zone with the link down. On three gateways, `names drop .` was followed by one request, which brought back the cut and the parent's keys. The link then carried nothing for the ten seconds that it was watched.

@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.aNameComesBackWithItsZoneUnlessItWasDropped`.
 
 **Cost.** See that decision.
+
+## What an independent check then tried
+
+An independent check removed and added a zone while it killed each of three gateways in turn, and each then had all 300 preloaded names. Fifty outside names came back after `resolver remove` and `resolver add`. A name that was overridden while its zone was replaced was forgotten (`override_loses_preloaded_name`).

@@ -1449,7 +1449,9 @@ class OutsideTest {
     String apex = own ? "mars." : "luna.";
     String alias = "www." + apex;
     holder.create(apex, alias + " 60 IN A 10.0.0.1");
-    fetch(mars, "www.earth.", alias);
+    // A ticket would have the alias followed for its own sake.
+    mars.replica.entry(() -> mars.partials.want(Name.of(alias), Type.A, false));
+    fetch(mars, "www.earth.");
     mars.replica.entry(() -> mars.partials.keep(mars.lookUp(alias)));
     holder.edit(apex, "-" + alias + " 60 IN A 10.0.0.1", "+" + alias + " 60 IN CNAME other.earth.");
     world.scheduler.runFor(15_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
@@ -38,7 +39,6 @@ import interisland.replication.partial.ask.Asking;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.ask.PartialListener;
 import interisland.replication.partial.wire.PartialCommand;
-import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketReader;
@@ -314,7 +314,7 @@ class RestorationTest {
   private void holdANameOfMars(Island island) {
     Zone whole = ZoneFiles.parse(ZONE.replace("earth", "mars"), "z");
     var zones = island.state().zones();
-    Head head = ReplySection.head(1, 1);
+    Head head = new Head(1, 1, Sha256.of(MARS.wire()), new byte[0]);
     zones.installPartial(MARS, new ZoneInfo("mars", 1000, 0, false), head);
     zones.hold(MARS, MARS, whole.verdict(MARS));
     zones.advance(MARS, requireNonNull(whole.soa()), head);

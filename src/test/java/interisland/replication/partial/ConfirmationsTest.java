@@ -3,6 +3,7 @@ package interisland.replication.partial;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.partial.wire.ReplySection;
@@ -316,5 +317,21 @@ class ConfirmationsTest {
 
     assertThat(mars.isAnswered(ticket)).isTrue();
     assertThat(mars.partials.requestsSent()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("repeated_confirm_gets_earlier_denial")
+  void aRepeatDuringTheSecondRequestGetsNoEarlierDenial() {
+    earth.create("earth.");
+    mars.copy(earth, "earth.");
+    world.network.delayMs = 10_000;
+    mars.ask(host(1), NAME, true);
+    world.scheduler.runFor(8000);
+    mars.ask(host(1), NAME, true);
+    world.scheduler.runFor(28_000);
+    String ticket = mars.ask(host(1), NAME, true);
+    world.scheduler.runFor(8000);
+
+    assertThat(mars.isAnswered(ticket)).as("repeated_confirm_gets_earlier_denial").isFalse();
   }
 }

@@ -1,0 +1,15 @@
+# A repeated confirmation gets an earlier denial
+
+**Fixed in part.** Script: `repeated_confirm_gets_earlier_denial`. Found by an independent check of the fixes for wanted names.
+
+**How it showed.** A host repeated a lookup with `confirm=true` after the name had been saved. It got its pending ticket, and then the older denial.
+
+**Cause.** Only a new ticket was noted as late.
+
+**Fix.** A repeat goes through the log. If the request has left, `LateTickets` has the ticket wait for one more, once in its life.
+
+**Test.** `ConfirmationsTest.aRepeatedConfirmationWaitsForOneMoreRequestHoweverOftenItIsMade`.
+
+**Cost.** Each repeat takes a log entry, and needs a leader. A host that polls by repeating its lookup waits two round trips for a denial. Fetching the ticket costs neither.
+
+**Left.** A repeat during that second request still gets its denial (`aRepeatDuringTheSecondRequestGetsNoEarlierDenial`, expected to fail). T3 demands the same ticket while it is pending, which rules out a new one. If every repeat delayed that ticket, a host that polls would never be answered. A gateway whose disk is nearly full shows the ticket and notes nothing, for T12.
