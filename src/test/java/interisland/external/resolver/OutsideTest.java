@@ -1443,6 +1443,24 @@ class OutsideTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAliasIsFollowedToAnotherIslandsResolver(boolean own) {
+    Island holder = own ? mars : new Island(world, "luna");
+    String apex = own ? "mars." : "luna.";
+    String alias = "www." + apex;
+    holder.create(apex, alias + " 60 IN A 10.0.0.1");
+    // A ticket would have the alias followed for its own sake.
+    mars.replica.entry(() -> mars.partials.want(Name.of(alias), Type.A, false));
+    fetch(mars, "www.earth.");
+    mars.replica.entry(() -> mars.partials.keep(mars.lookUp(alias)));
+    holder.edit(apex, "-" + alias + " 60 IN A 10.0.0.1", "+" + alias + " 60 IN CNAME other.earth.");
+    world.scheduler.runFor(15_000);
+
+    assertThat(answer(alias, Type.A).last()).isEqualTo(Name.of("other.earth."));
+    assertThat(status(alias, Type.A)).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"new.earth.", "held.earth.", "alias.earth."})
   void anAliasKeepsItsAddressUntilItsFailingSuccessorIsGivenUp(String successor) {
     String old = "www.earth. 5 IN A 10.0.0.1";
