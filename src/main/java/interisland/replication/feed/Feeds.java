@@ -104,7 +104,11 @@ public final class Feeds implements StateModule<FeedCommand> {
       Directory directory,
       OwnSuffixes suffixes) {
     context = new Context(replica, ledger, transport, directory, suffixes);
-    serving = new Serving(context, () -> registry().topology());
+    serving =
+        new Serving(
+            context,
+            () -> registry().topology(),
+            (island, apex) -> listeners.stream().anyMatch(each -> each.servesNames(island, apex)));
     replicas = new Replicas(context, () -> registry().claims, new Broadcast());
     Branches branches = new Branches(context, replicas, serving);
     heartbeats =
@@ -679,6 +683,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   private void followDeeds() {
     if (new Taking(context, registry(), hiding).follow()) {
+      partings().noteWithdrawals();
       hiding.relist();
       publisher.listDeeds(registry().own());
     }
@@ -697,8 +702,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     publisher.finishEntry(registry().own());
     partings().review();
     for (Feed feed : registry().takeChanged()) {
+      if (!feed.own) {
+        partings().noteWithdrawals();
+      }
       new TailReceiver(context, registry(), replicas).ask(feed);
-
       new ForgottenZones(context, registry(), replicas).ask(feed);
       new Doubts(context, registry(), replicas).ask(feed);
       new FetchedHeads(context, replicas).ask(feed);
