@@ -408,6 +408,23 @@ class UnknownSitesTest {
   }
 
   @Test
+  void butOnlyUnderTheSuffixThatTheWordWasFor() {
+    start("hq. yard.", "owner.fleet.");
+    var update =
+        new Transaction(
+            Name.of("hq."), List.of(), List.of(RecordText.parse("*.hq. 60 IN TXT any")));
+    world.await(machine("hq").gateway().updater().apply(List.of(update)));
+    forget("hq", "late.hq.");
+
+    order("hq", new Resume(List.of(Name.of("yard.")), List.of(), true));
+    order("hq", new Resume(List.of(Name.of("hq.")), List.of(), false));
+    world.run(SECOND);
+
+    assertThat(status("hq", "www.hq.")).isEqualTo(Status.OK);
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
   void aSavedOrderAdmitsASecondaryWithNoKey() {
     start("hq.", "owner.fleet.");
     var secondary =
@@ -488,9 +505,11 @@ class UnknownSitesTest {
     compared.forEach(Reloading::begin);
   }
 
-  private static Blueprint.Island sketch(String name, int nodes, String suffix) {
-    var zones = List.of(new OwnZone(zone(suffix), World.DAY));
-    return new Blueprint.Island(name, nodes, List.of(Name.of(suffix)), zones, List.of(), false);
+  private static Blueprint.Island sketch(String name, int nodes, String suffixes) {
+    List<String> each = List.of(suffixes.split(" ", -1));
+    var zones = each.stream().map(suffix -> new OwnZone(zone(suffix), World.DAY)).toList();
+    return new Blueprint.Island(
+        name, nodes, each.stream().map(Name::of).toList(), zones, List.of(), false);
   }
 
   private static void link(Blueprint in, String one, String other) {

@@ -203,8 +203,8 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
    * While {@link #mayLackCuts}: whether the operator's word rules them out, as only sites are in
    * doubt and an order to resume did not wait for those.
    */
-  public boolean areCutsVouchedFor() {
-    return !state.paused && state.unreadCatalogs.isEmpty();
+  public boolean areCutsVouchedFor(Name suffix) {
+    return !awaitsResume(suffix) && state.unreadCatalogs.isEmpty();
   }
 
   public List<Name> unreadCatalogs() {

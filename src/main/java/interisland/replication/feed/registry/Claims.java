@@ -286,7 +286,7 @@ public final class Claims {
     if (holder.equals(context.island())) {
       return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsOrder(name)
           ? Claim.awaited(name, holder)
-          : new Claim(name, holder, ownState());
+          : new Claim(name, holder, ownState(name));
     }
     if (registry.tenures.state.unlisted.contains(name)) {
       return Claim.awaited(name, holder);
@@ -338,11 +338,11 @@ public final class Claims {
         || (was.state() == Claim.State.AWAITED && !was.island().equals(holder));
   }
 
-  private Claim.State ownState() {
+  private Claim.State ownState(Name name) {
     if (!context.suffixes().mayLackCuts()) {
       return Claim.State.LISTED;
     }
-    return context.suffixes().areCutsVouchedFor() ? Claim.State.VOUCHED : Claim.State.UNCHARTED;
+    return context.suffixes().areCutsVouchedFor(name) ? Claim.State.VOUCHED : Claim.State.UNCHARTED;
   }
 
   /** Another island's deed, if the origin's list puts a name of its own in a zone under that. */
