@@ -13,3 +13,7 @@ KC9, with no script. [An independent check](../checking-excerpts-and-votes.md) f
 **Cost.** The log's row `q` has a third value, which 0.5 reads as a consent. A machine that comes back with its old folder must still be emptied, as the alarm says.
 
 **A wrong guess.** Clearing the seat at the member's removal would not help: `member replace` removes nobody until the new machine runs.
+
+## What an independent check then tried
+
+An independent check moved a real gateway, and gave it up after one peer had agreed to its refill. Back at its first address, its old folder was refused under `peer-address`. Once emptied it was refilled with no order, and an update that it then helped to save outlived the other gateway that had it.

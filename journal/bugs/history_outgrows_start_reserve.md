@@ -13,3 +13,7 @@ An independent check of 0.5.0 found it. Script: `history_outgrows_start_reserve`
 **Cost.** The history since the last checkpoint takes its room twice.
 
 **What is left.** The reserve is sized every 10 s, so a burst just before the disk fills can outrun it. It does nothing for inodes or a quota. [A start with no reserve left](k76-start-on-a-full-disk.md), KC5, is still open.
+
+## What an independent check then tried
+
+An independent check ran the script, and again with 2,500 updates of sets of 1,500 addresses. Both times the gateway restarted on a full disk and gave the last serial. It did not try a subscriber's history.

@@ -15,3 +15,7 @@ An independent check of 0.5.0 found it. Script: `old_log_entry_stops_lone_gatewa
 **A way not taken.** The reader of `salvage` brings back deleted rows, such as an order to skip that was cancelled.
 
 **A failed attempt.** `salvage` first shared the reading by records. It then ended earlier in one case of `SalvageTest`, so it still goes on at the next block.
+
+## What an independent check then tried
+
+An independent check damaged copies of a log in 13 ways. The eight that touched only old writes were mended with the last serial, among them zeroed sectors, whole blocks and a length. The five that also lost a later entry or the sync mark were refused, by `vouch` too. Two kills during a mend lost nothing, and a gateway that had gained peers since its backup was refilled instead.

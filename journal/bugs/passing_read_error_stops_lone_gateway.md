@@ -11,3 +11,7 @@ It was a lead from reading, and has no script.
 **Test.** `DiskFaultTest.aLoneNodeReadsItsFolderAgainAfterAnErrorThatPasses`. It fails without the fix.
 
 **Cost.** A folder that really is damaged is read once a minute.
+
+## What an independent check then tried
+
+An independent check started a lone gateway without, in turn, its log's `CURRENT`, write-ahead file, table and manifest, and its checkpoint. Each time it refused, and gave the last serial with no restart once the file was back.

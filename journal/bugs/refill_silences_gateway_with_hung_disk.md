@@ -11,3 +11,7 @@ The independent check of the members' fixes found it, as a cost of [the fence's 
 **Test.** `FenceTest.aNodeWhoseLogMissedARefillLearnsOfItFromItsPeers`. It fails without the fix. `itThenMakesNoMajorityWithTheReplacedMachine` guards the other side.
 
 **Cost.** About 12 bytes for each member in a ping. The rounds of lookups are unchanged.
+
+## What an independent check then tried
+
+An independent check ran the script on five real gateways, and the one whose disk hung answered. By reading, a replaced machine can learn of another member's later refill, and then stops ignoring its peers. They still ignore it, so it makes no majority.

@@ -13,3 +13,7 @@ An independent check of 0.5.0 found it. Script: `restarted_gateway_refuses_tcp_w
 **Cost.** A gateway that takes longer to catch up now refuses after 5 s, and not at once.
 
 **A failed attempt.** The first version passed the script, but did not wake the waiting reads when the node joined. The unit test found that.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also asked three gateways over UDP and TCP during two upgrades from 0.5.0 under updates, and eight later kills. None of 45,558 answers had an older serial than one already shown or saved.

@@ -11,3 +11,7 @@ An independent check of 0.5.0 found it. Script: `tls_port_keeps_only_910_connect
 **Test.** `DnsTlsServerTest`, with 2,048 connections. It fails without the fix.
 
 **Cost.** None. On a real gateway, 1,000 more connections held 11.0 MB of heap, which is within what they are charged.
+
+## What an independent check then tried
+
+An independent check ran the script. All 1,200 hosts got answers, and none was cut off.

@@ -11,3 +11,7 @@ An independent check of 0.5.0 found it. Script: `xdp_replies_on_missing_queue`.
 **Test.** `XdpPortIT`. It fails without the fix.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script. All of 2.2 million queries got a reply.

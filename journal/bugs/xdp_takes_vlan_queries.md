@@ -15,3 +15,7 @@ An independent check of 0.5.0 found it. Script: `xdp_takes_vlan_queries`.
 **Ways not taken.** Refusing an interface that strips tags would refuse nearly all. The kernel's own route lookup for XDP needs forwarding to be on.
 
 **What is left.** A VLAN that IPv4 reaches only by another routing table, as in a VRF, is not seen.
+
+## What an independent check then tried
+
+An independent check ran the script, also with 300 more routes in each family. It then added default, blackhole and unreachable routes to the running gateway, and a new network behind the VLAN. Every query from the VLAN was answered.

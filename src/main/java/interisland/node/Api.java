@@ -25,6 +25,7 @@ import interisland.serve.http.RouteGroup;
 import interisland.serve.http.StatusRoutes;
 import interisland.serve.http.UpdateRoutes;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Optional;
@@ -55,21 +56,32 @@ final class Api {
     }
     Thread.sleep(WAIT_MS);
     return new ApiServer(
-        socket, tls, config.access(), groups(gateway, config.access(), health, config.hidden()));
+        socket,
+        tls,
+        config.access(),
+        groups(gateway, config.access(), health, config.hidden(), config.peer()));
   }
 
   static List<RouteGroup> groups(
-      Gateway gateway, Access access, HealthWatch health, List<ZonePattern> hidden) {
+      Gateway gateway,
+      Access access,
+      HealthWatch health,
+      List<ZonePattern> hidden,
+      InetSocketAddress peer) {
     return List.of(
         new RecordedOrders(
             gateway.island(),
             gateway.fence(),
             gateway.identity().self().name(),
-            routes(gateway, access, health, hidden)));
+            routes(gateway, access, health, hidden, peer)));
   }
 
   private static List<RouteGroup> routes(
-      Gateway gateway, Access access, HealthWatch health, List<ZonePattern> hidden) {
+      Gateway gateway,
+      Access access,
+      HealthWatch health,
+      List<ZonePattern> hidden,
+      InetSocketAddress peer) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -90,7 +102,7 @@ final class Api {
         new DnsQueryRoutes(gateway.answerer()),
         new ContactRoutes(island.state(), island.directory()),
         new PageRoutes(),
-        new RecoveryRoutes(gateway),
+        new RecoveryRoutes(gateway, peer),
         new StatusRoutes(
             gateway.identity().self().name(),
             island.state(),

@@ -3,6 +3,7 @@ package interisland.node;
 import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
 
 import interisland.base.health.Alarms;
+import interisland.base.health.Conditions;
 import interisland.base.store.RocksDisk;
 import interisland.base.time.Loop;
 import interisland.base.time.ThreadLoop;
@@ -25,6 +26,7 @@ import interisland.node.config.Addresses;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.PeerReach;
 import interisland.node.convert.Launcher;
 import interisland.node.convert.ProgramQuestion;
 import interisland.node.convert.ProgramQuestion.Program;
@@ -175,12 +177,16 @@ public final class GatewayProcess {
                 // It goes last, so that a bad certificate keeps no token from being revoked.
                 tlsPorts.renew(changed);
               });
+      PeerReach reach = new PeerReach(config.node(), own.peer());
+      Conditions unreached = new Conditions(alarms, 1);
       while (true) {
         reserve.poll();
         Thread.sleep(ConfigWatch.PAUSE);
         watch.poll();
         dns.poll();
         linkLoop.execute(neighbours::poll);
+        unreached.set(
+            reach.alarms(gateway.cluster().status().voters(), gateway.cluster().addresses()));
         health.poll();
       }
     } catch (InterruptedException _) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.tools.lab.Shell;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,42 @@ class GatewayPortsIT {
         .contains("earth-3 at [fd00::3]:7053 cannot be reached");
 
     Shell.interisland("check", Files.writeString(config, "peer = '[::]:7053'\n" + mixed)).ok();
+  }
+
+  @Test
+  void aGatewayWithSuchAConfigStartsUnderAnAlarm() throws Exception {
+    SealedSite site = new SealedSite("mixed-start");
+    try {
+      String sound = Files.readString(site.config());
+      Files.writeString(
+          site.config(), sound.replace("[members]\n", "[members]\nearth-2 = '[fd00::2]:7053'\n"));
+      site.launch();
+      eventually(
+          () -> assertThat(site.dig(SealedSite.PRIVATE, "earth.", "SOA")).contains("NOERROR"));
+      eventually(() -> assertThat(order(site, "status")).contains("peer-family"));
+
+      Files.writeString(site.config(), sound);
+      eventually(() -> assertThat(order(site, "status")).doesNotContain("peer-family"));
+    } finally {
+      site.stop();
+    }
+  }
+
+  @Test
+  void aMemberOfTheOtherFamilyIsNotAdded() throws Exception {
+    SealedSite site = new SealedSite("mixed-add");
+    try {
+      site.start(false);
+      assertThat(order(site, "member", "add", "earth-2", "[fd00::2]:7053"))
+          .contains("earth-2 at [fd00::2]:7053 cannot be reached");
+    } finally {
+      site.stop();
+    }
+  }
+
+  private static String order(SealedSite site, String... words) {
+    Shell.Result result = site.run(Shell.LAUNCHER, List.of(words), "--config", site.config());
+    return result.out() + result.err();
   }
 
   /** The key is a pipe, so the start is held where it reads the certificate. */

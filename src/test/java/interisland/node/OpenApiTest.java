@@ -8,6 +8,7 @@ import interisland.node.admin.HealthWatch;
 import interisland.serve.http.Router;
 import interisland.simulation.Blueprint;
 import interisland.simulation.World;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class OpenApiTest {
                 gateway,
                 new Access(List.of(), List.of(), List.of()),
                 new HealthWatch(gateway),
-                List.of()));
+                List.of(),
+                new InetSocketAddress(7053)));
 
     List<String> served =
         router.routes().stream()

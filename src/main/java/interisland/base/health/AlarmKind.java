@@ -153,6 +153,9 @@ public enum AlarmKind {
       "If it has moved, correct `[members]`. If that is a copy of the member, stop the copy"),
   PEER_CREDENTIALS(
       "A TLS handshake with a peer was refused", "Give both gateways the same secrets file"),
+  PEER_FAMILY(
+      "A member has an IPv6 address and this gateway's peer port only IPv4, or the reverse. Lookups here cannot count on that member",
+      "Give every gateway `peer = \"[::]:7053\"` with its own port, and restart them one at a time"),
   PEER_PROTOCOL("A peer's message cannot be read", Shared.VERSIONS, true),
   PLAN_ENDED("The plan has no way left to some island and back", "Give a new contact plan"),
   PRIMARY_BEHIND(

@@ -43,6 +43,9 @@ public final class ConfigWatch {
   private List<Object> seen = List.of();
   private int pollsToRetry;
 
+  /** A start bears some faults that the taker refuses, so only a poll shows a config to be good. */
+  private boolean hadGoodConfig;
+
   /**
    * The taker may throw a refusal. The first poll reads the files, as they may have changed
    * already.
@@ -83,6 +86,7 @@ public final class ConfigWatch {
               && (next.gateway().isEmpty() || Setting.allOf(next).equals(Setting.allOf(config)));
       config = next;
       taker.accept(next);
+      hadGoodConfig = true;
       alarms.clear(ALARM, config.node());
       restarts.set(ignored);
       if (whole) {
@@ -91,7 +95,11 @@ public final class ConfigWatch {
     } catch (Refusal | UncheckedIOException e) {
       pollsToRetry = RETRY_POLLS;
       access.ifPresent(this::revoke);
-      alarms.raise(ALARM, config.node(), "the last good config stays in force: " + e.getMessage());
+      String inForce =
+          hadGoodConfig
+              ? "the last good config stays in force: "
+              : "the node runs with what it read at its start, and may have this fault in force: ";
+      alarms.raise(ALARM, config.node(), inForce + e.getMessage());
     }
   }
 

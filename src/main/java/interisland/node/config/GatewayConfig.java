@@ -9,7 +9,6 @@ import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.replication.feed.model.FeedCommand;
 import java.net.Inet6Address;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,9 +79,6 @@ public record GatewayConfig(
     Member self = named(members, node);
     InetSocketAddress peer =
         top.optional("peer").map(Section.Value::address).orElse(peerPort(self));
-    members.stream()
-        .filter(each -> !each.equals(self))
-        .forEach(other -> requireReach(top, peer, other));
     List<Network> networks =
         top.optional("lookup_networks")
             .map(value -> value.list(item -> item.parsed(Network::of)))
@@ -117,24 +113,6 @@ public record GatewayConfig(
 
   private static Member named(List<Member> members, String name) {
     return members.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
-  }
-
-  /**
-   * The read fence sends from the peer address, and only the wildcard {@code ::} has both families.
-   */
-  private static void requireReach(Section top, InetSocketAddress peer, Member other) {
-    InetAddress own = peer.getAddress();
-    InetAddress theirs = Addresses.parseMember(other.address()).getAddress();
-    boolean ipv6 = own instanceof Inet6Address;
-    if (theirs != null
-        && (theirs instanceof Inet6Address) != ipv6
-        && !(ipv6 && own.isAnyLocalAddress())) {
-      throw top.key("members")
-          .fault(
-              "%s at %s cannot be reached from %s. To mix IPv4 and IPv6, first give every gateway peer = \"[::]:%d\" with its own port, and restart it"
-                  .formatted(
-                      other.name(), other.address(), Addresses.format(peer), peer.getPort()));
-    }
   }
 
   /** Why the other members may refuse this gateway's certificate. */

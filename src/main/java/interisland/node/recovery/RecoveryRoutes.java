@@ -11,11 +11,13 @@ import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.node.config.Addresses;
 import interisland.node.config.Labels;
+import interisland.node.config.PeerReach;
 import interisland.node.gateway.Gateway;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,10 +48,12 @@ public final class RecoveryRoutes implements RouteGroup {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   private final Gateway gateway;
+  private final InetSocketAddress peer;
   private final CeilingRoutes ceilings;
   private final Semaphore backups = new Semaphore(MAX_BACKUPS);
 
-  public RecoveryRoutes(Gateway gateway) {
+  public RecoveryRoutes(Gateway gateway, InetSocketAddress peer) {
+    this.peer = peer;
     this.gateway = gateway;
     ceilings = new CeilingRoutes(gateway.island(), gateway.fence());
   }
@@ -92,6 +96,7 @@ public final class RecoveryRoutes implements RouteGroup {
     }
     CompletableFuture<List<Member>> done;
     if (joining != null) {
+      new PeerReach(gateway.identity().self().name(), peer).require(List.of(joining));
       done = leaving == null ? cluster.add(joining) : cluster.replace(leaving, joining);
     } else if (leaving != null) {
       done = cluster.remove(leaving);

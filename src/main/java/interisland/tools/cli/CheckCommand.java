@@ -16,6 +16,7 @@ import interisland.node.TlsPorts;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.PeerReach;
 import interisland.node.config.PlanFile;
 import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
@@ -203,6 +204,7 @@ final class CheckCommand implements Callable<Integer> {
         .gateway()
         .map(
             gateway -> {
+              new PeerReach(config.node(), gateway.peer()).require(gateway.members());
               gateway.peerTls().context();
               gateway.certificateFault().ifPresent(warnings::add);
               var _ = TlsPorts.certificate(gateway);

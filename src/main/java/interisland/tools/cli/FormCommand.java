@@ -3,6 +3,7 @@ package interisland.tools.cli;
 import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.PeerReach;
 import interisland.node.recovery.FoundingNote;
 import interisland.origin.serial.Leaps;
 import java.io.IOException;
@@ -67,6 +68,9 @@ final class FormCommand implements Callable<Integer> {
       reportRepeat(config);
       return 0;
     }
+    config
+        .gateway()
+        .ifPresent(own -> new PeerReach(config.node(), own.peer()).require(own.members()));
     long formed =
         Founder.form(config, given, leap != null ? leap : rebuilt ? Leaps.REBUILT : 0, isNew);
     output.result(

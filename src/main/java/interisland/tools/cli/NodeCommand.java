@@ -6,6 +6,7 @@ import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
+import interisland.node.config.PeerReach;
 import interisland.node.convert.Launcher;
 import interisland.node.recovery.NewSiteMark;
 import interisland.node.relay.RelayProcess;
@@ -64,6 +65,11 @@ final class NodeCommand implements Callable<Integer> {
       }
     }
     if (owner.isPresent()) {
+      // The earlier programs have no alarm for this.
+      config
+          .gateway()
+          .flatMap(own -> new PeerReach(config.node(), own.peer()).fault(own.members()))
+          .ifPresent(LOG::warn);
       return Main.handOverTo(owner.get());
     }
     config

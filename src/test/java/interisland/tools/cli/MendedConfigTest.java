@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.node.config.ConfigWatch;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +79,41 @@ class MendedConfigTest {
     Files.writeString(ion, PASS.formatted(20_000));
     watch.poll();
     assertThat(taken.size() > 1 || !alarms.active().isEmpty()).as("plan-file-edit-unseen").isTrue();
+  }
+
+  @Test
+  void aFaultThatTheStartHadTooLeavesNoGoodConfigToClaim(@TempDir Path folder) throws IOException {
+    init(folder, "earth", "--number=1");
+    Path config = folder.resolve("earth-1.toml");
+    Alarms alarms = new Alarms();
+    AtomicBoolean refusing = new AtomicBoolean(true);
+    ConfigWatch watch =
+        new ConfigWatch(
+            NodeConfig.read(config),
+            alarms,
+            _ -> {
+              if (refusing.get()) {
+                throw Refusal.invalid("a trial handshake failed");
+              }
+            });
+    for (int i = 0; i < 4; i++) {
+      watch.poll();
+      assertThat(alarms.active())
+          .singleElement()
+          .asString()
+          .contains("read at its start", "a trial handshake failed")
+          .doesNotContain("last good");
+    }
+
+    refusing.set(false);
+    Files.writeString(config, Files.readString(config) + "\n");
+    watch.poll();
+    assertThat(alarms.active()).isEmpty();
+
+    refusing.set(true);
+    Files.writeString(config, Files.readString(config) + "\n");
+    watch.poll();
+    assertThat(alarms.active()).singleElement().asString().contains("the last good config stays");
   }
 
   private static ConfigWatch watch(Path config, Alarms alarms, List<NodeConfig> taken) {
