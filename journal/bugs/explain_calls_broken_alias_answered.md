@@ -13,3 +13,7 @@ The first form called an answered query for a DNAME a loop (`explain_calls_answe
 **Test.** `DiagnosisIT.aliasesThatLeadToNoRecordsAreNotCalledAnswered`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check compared 15 verdicts with the DNS replies, for loops, wildcards, DNAMEs, delegations, misses and outside names, and they agreed. A query for a DNAME that leads to its own owner is answered, but is called a loop: see `explain_calls_answered_dname_a_loop`.
