@@ -11,3 +11,9 @@ Script: `move_skips_serials_behind_hub`. It has no id. Found by the independent 
 **Test.** `PartingTest.norDoesOneThatHasYetToReportItsSubscriber`.
 
 **Cost.** The tail and the first copy are kept until those islands too have said that they need none.
+
+## What an independent check then tried
+
+An independent check saw the island behind the hub apply all eleven transactions. A zone that was hidden, changed and moved left its private name at no island behind the hub.
+For an island that never subscribed, nothing was kept four hours later, and neither origin raised an alarm.
+If that island ran 0.5.0 or was switched off, both origins still kept history for it, until `dismiss`. So did an origin that hid the zone and published it again.

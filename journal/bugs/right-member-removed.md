@@ -10,3 +10,9 @@ But six cases of four tests in `AstrayTest` failed, which expect such a dispute 
 **What no rule can mend.** A difference that both checkpoints hold. Each side then repeats its own state, and removing the right member looks like removing the wrong one. Refusing in both cases would leave no way out of a dispute between two.
 
 **Test.** `AstrayTest.removingTheRightOneOfTwoShowsNoWrongRecord` is expected to fail.
+
+## What an independent check then tried
+
+An independent check put a wrong record into a real gateway with a Java agent, while one of three was down. Applying the log again mended the state and ended the dispute with no order.
+But the member then gave the wrong address again, until a new entry made a view, since the fence keeps the views of the first time. The simulation showed the same, at a leader and at a follower.
+In a trial build that withholds those views, no wrong answer followed the refusal.

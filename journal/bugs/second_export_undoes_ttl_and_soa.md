@@ -11,3 +11,8 @@ Script: `second_export_undoes_ttl_and_soa`. Part of KL2. Found by the independen
 **Test.** `KeptUpdatesIT.norInAZoneWithUpdatesDoesItUndoAChangeOfATtl`.
 
 **Cost.** In such a zone a second export is refused even if it has the first one's edits.
+
+## What an independent check then tried
+
+An independent check saw the second export refused, also after a kill, in a hidden zone, and as text over HTTP. The first was taken again with CRLF line ends, with its comments at the end, and with `--base`.
+A gateway at 0.5.0 took a numbered export in a move. The command of 0.5.0 sends no number, so its dry run still takes the second export.
