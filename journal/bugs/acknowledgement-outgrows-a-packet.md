@@ -11,3 +11,7 @@ Found by the independent check of the fixes to joins.
 **Test.** `LinkVersionTest.anAcknowledgementWithTalliesFitsAPacket`, which fails without the fix. `soIsWhatFollowsItsTallies` covers unknown bytes after real tallies.
 
 **Cost.** Such an acknowledgement lists a few runs fewer.
+
+## What an independent check then tried
+
+An independent check read the change, and ran links between this version and 0.5.0. It did not produce an acknowledgement with gaps on every channel.

@@ -11,3 +11,7 @@ An independent check of the fix for [a move to IPv6](gateway_moved_to_ipv6_leave
 **Tests.** `GatewayPortsIT.aMemberOfTheOtherFamilyIsNotAdded` fails without the fix. `PeerReachTest` covers the alarm for members that have moved, or that no config names.
 
 **What is left.** A gateway does not know its peers' `peer` settings. If it has `[::]` and another does not, the order succeeds, and that other one raises the alarm. Host names are not judged.
+
+## What an independent check then tried
+
+An independent check saw an IPv4 gateway refuse `member add` and `member replace`. A gateway with `[::]` took the order, and the other raised `peer-family`, also after a restart. The alarm's advice cleared it, and the island then answered and saved an update with one gateway down.

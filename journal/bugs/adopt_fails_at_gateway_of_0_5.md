@@ -11,3 +11,7 @@ It has no script. Found by the independent check of the fixes of restores.
 **Test.** `AdoptCommandTest`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check gave the new `adopt` at a real gateway of 0.5.0, whose upgraded headquarters had been restored. It refused without `--accept-loss`, adopted with it, and the new serial arrived.

@@ -11,3 +11,7 @@ An independent check of the fix for [a chain with an old root](chain_with_old_ro
 **Test.** `MendedConfigTest.aFaultThatTheStartHadTooLeavesNoGoodConfigToClaim`. It fails without the fix.
 
 **Cost.** None. The handshakes still fail until the chain is mended.
+
+## What an independent check then tried
+
+An independent check spoiled a running gateway's config. The alarm said that the last good config stays, and went when the file was mended. The wording after a restart on a bad chain was only read.

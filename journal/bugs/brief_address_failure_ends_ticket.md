@@ -13,3 +13,7 @@ Script: `brief_address_failure_ends_ticket`. Found by the independent check of t
 **Cost.** Such a name's other types wait for up to an hour, which takes back a part of the earlier mend.
 
 **What is left.** A name with an IPv6 address is still taken early, as the earlier mend requires, and that ends its tickets for A. To keep only those pending, the asking island would have to learn when the origin gives A up. We did not try that. `OutsideTest.aTicketWaitsForAFailingAddressBesideAnIpv6One` is expected to fail, as `ipv6-ends-ticket-for-ipv4`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. While A failed, a new name with only AAAA was taken early, and one with only MX after half the bound. The script of the earlier mend still passed.

@@ -15,3 +15,7 @@
 **A wrong guess.** Stopping only `Need.allOf` left eight requests, since a preload's wish also passes on to its target.
 
 **Left.** By reading, two DNAMEs that lengthen each other's names are still followed to the longest name.
+
+## What an independent check then tried
+
+An independent check saw one request for a name under a DNAME that points below itself. Under two islands' DNAMEs that lengthen each other, one name took 123 requests before they stopped. Version 0.5.0 made one.

@@ -13,3 +13,7 @@ Script: `failing_address_ends_working_alias`. Found by the independent check of 
 **Cost.** Such a move waits for up to an hour, for the other types too.
 
 **A wrong guess.** We first ended the wait by `failingSince` alone. That starts over when a name gets an age of its own, which doubled the wait under a short bound. An age of its own now ends the wait of an alias that became a plain name.
+
+## What an independent check then tried
+
+An independent check moved aliases to targets whose A failed and that had AAAA, TXT or nothing else, and flattened or deleted others. Each kept its old address for at least half the bound. A target whose AAAA kept changing was not given up in three bounds, so IPv6 hosts kept the old address, marked stale.

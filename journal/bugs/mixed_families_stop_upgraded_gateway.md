@@ -11,3 +11,7 @@ An independent check of the fix for [a move to IPv6](gateway_moved_to_ipv6_leave
 **Test.** `GatewayPortsIT.aGatewayWithSuchAConfigStartsUnderAnAlarm`. It fails without the fix.
 
 **Cost.** Such an island lacks a spare until its operator acts, as at 0.5.0. While the last 0.5 runs the data there is no alarm, only a warning in the log at each start. The refusal names the member, and no longer a line.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The gateway started on the new package, and answered.

@@ -11,3 +11,7 @@
 **Test.** `OutsideTest.anAliasIsFollowedToAnotherIslandsResolver`.
 
 **Cost.** A row for each preloaded own name, and a lookup for each alias in the walk.
+
+## What an independent check then tried
+
+An independent check preloaded aliases in own, hidden, local and partial zones, under a wildcard, and in a chain through a third island. It killed and restarted the gateway, and then moved each alias. All were answered with their new targets in the outage.

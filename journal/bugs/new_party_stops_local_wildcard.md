@@ -11,3 +11,7 @@ Found by the independent check of the mends for moves, with the script `checks/m
 **Test.** `CutsTest.aNewSuffixAboveALocalZoneLeavesItsWildcardWorking`.
 
 **Cost.** Until the party's list comes, a local wildcard answers for a zone that the party adds below it, as it does for any holder's new zone. That goes for a local zone that is added under that suffix meanwhile too. Absent names still miss.
+
+## What an independent check then tried
+
+An independent check added parties with suffixes above and at local zones, moved a suffix between them, and removed one of them. The local wildcards answered after each step, and after a restart and a restore.

@@ -11,3 +11,7 @@ Script: `no_wait_leaves_wildcards_missing`. Found by the independent check of th
 **Test.** `UnknownSitesTest.onTheOperatorsWordAWildcardAnswersForAllButTheForgottenSite`.
 
 **Cost.** A wildcard answers for a forgotten site that the operator does not name, as at 0.5.0. The backup cannot tell such a name from any other under the wildcard.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A site's suffix that was left out with `--except` missed under a wildcard, also after a kill, and answered once the site was back. But `--no-wait` for one suffix let the wildcard of another, whose order was only saved, answer for a forgotten site. After a further mend those names missed, with the orders in either sequence.

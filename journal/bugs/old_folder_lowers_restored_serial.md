@@ -11,3 +11,7 @@ Script: `old_folder_lowers_restored_serial`. Found by the independent check of t
 **Test.** `RestorationTest.aFolderThatLooksOlderCountsOnlyIfItVoidedTheBackup` and `anOldFolderDoesNotHideALaterOne`.
 
 **Cost.** Serials half the circle apart can still be misjudged: a folder of 0.5 tells no roll call, and one that was formed by mistake may have had more than the backup.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed, as it did when the wrong folder had had plain backups. When that folder had had more backups with `--supersede` than the sound island, the zone still started at 100000001.

@@ -11,3 +11,7 @@
 **Test.** `ConfirmationsTest.aLateTicketThatAFeedAnsweredCostsTheNextNoSecondRequest`.
 
 **Cost.** One probe of the store for each name that arrives.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The lone lookup took one request.

@@ -21,3 +21,7 @@ The independent check of the clients found the same at an unsigned child of a si
 An independent check ran the scripts for the signed and the unsigned apex, which passed. An override's own DS record at a cut was not served.
 
 That is no fault of this mend: `override set` refuses a DS record, as it does in 0.5.0, so there was none to serve. `OverridesTest.anOverrideCannotHaveADsRecord` shows the refusal.
+
+## What an independent check then tried
+
+An independent check confirmed that `override set` refuses a DS record. The script for the unsigned apex passed.

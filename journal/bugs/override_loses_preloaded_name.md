@@ -11,3 +11,7 @@
 **Test.** `WantedNamesTest.anOverriddenNameComesBackWithItsZone`.
 
 **Cost.** One request for such a name.
+
+## What an independent check then tried
+
+An independent check saw the script pass. An alias whose target was overridden during the preload gave the zone's address in an outage, after the override had been removed.

@@ -11,3 +11,7 @@
 **Test.** `RestorationTest.anOriginIsNotSuspectedOfTheRestartThatOurRestoreCauses`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The origin's names were answered, with no `forked-history`.

@@ -11,3 +11,7 @@ Found by the independent check of the mends for moves, with the script `checks/m
 **Test.** `LatePapersTest.aRebuiltIslandAwaitsAZoneUnlessALaterFileHasItsNames`.
 
 **Cost.** A zone that was removed without a merge, or is only delegated, is still awaited until the operator gives it up. The island cannot tell that from a forgotten file.
+
+## What an independent check then tried
+
+An independent check saw the script pass. It then rebuilt an island without the file of a child zone that had never been merged. One leftover record in the zone above made it deny the child's names with no `zone-awaited`, where 0.5.0 awaits the zone: see `leftover_record_passes_for_a_merge`.

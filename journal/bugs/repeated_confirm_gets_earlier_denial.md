@@ -13,3 +13,7 @@
 **Cost.** Each repeat takes a log entry, and needs a leader. A host that polls by repeating its lookup waits two round trips for a denial. Fetching the ticket costs neither.
 
 **Left.** A repeat during that second request still gets its denial (`aRepeatDuringTheSecondRequestGetsNoEarlierDenial`, expected to fail). T3 demands the same ticket while it is pending, which rules out a new one. If every repeat delayed that ticket, a host that polls would never be answered. A gateway whose disk is nearly full shows the ticket and notes nothing, for T12.
+
+## What an independent check then tried
+
+An independent check saw the script pass, and then polled with `confirm=true` across three gateways. Names of whole, partial and outside zones, aliases and a DS set were all answered. So were names whose leader was killed, or whose zone or resolver was removed meanwhile.

@@ -11,3 +11,7 @@ Script: `repeated_restore_skips_its_refusal`. Found by the independent check of 
 **Test.** `CeilingsIT.aVoidBackupIsRestoredOnlyAboveTheFoldersThatItReplaces`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the script on three gateways, and the repeated command was refused again. It tried no other input.

@@ -11,3 +11,7 @@ Script: `replace_strands_repeated_primary`. Found by the independent check of th
 **Test.** `RestorationTest.aRepeatedPrimaryNeedsOnlyTheFoldersSerial`. `restore_before_primary_add_lowers_serial` has its `--replace` again.
 
 **Cost.** One stored field. A second `--replace` before the order is repeated finds the leap in the folder, and the zone then needs `rewind`.
+
+## What an independent check then tried
+
+An independent check repeated `primary add`, and then killed the gateway, took the zone over, or dropped it and added it again; no serial fell. A leap that hosts had seen under a saved `resume` was not taken back, and an IXFR from the made-up serial got the whole zone. Three gateways that one command restored followed the primary. Restored machine by machine, with the `--serial` that `restore` asks for, they still missed under `primary-behind`.

@@ -13,3 +13,7 @@ Script: `request_after_rollback_of_upgraded_island`. Found by the independent ch
 **Cost.** A few bytes for each reading, on streams that began at 0.5.
 
 **Still open.** If messages passed while only one end was upgraded, the hashes begin apart. A rollback before their first comparison then goes unnoticed, as at 0.5: `rollback-before-first-comparison` in `TallyTest`.
+
+## What an independent check then tried
+
+An independent check ran the script and its control, on streams that 0.5.0 began, and both passed. Sites at 0.5.0 went on exchanging changes through an upgraded headquarters.

@@ -11,3 +11,7 @@ It has no script. Found by the independent check of the fixes of restores.
 **Test.** `UnknownSitesTest.aSavedOrderAdmitsASecondaryWithNoKey`. The texts have none.
 
 **Cost.** One more field in the reply to `GET /v1/admin/resume`.
+
+## What an independent check then tried
+
+An independent check saw `resume` list a saved suffix as resumed here, and `primary add` ask its primary at once under a saved order. `restore` said that replicas miss. It did not try a secondary with no key, or `--explain` of a replica.

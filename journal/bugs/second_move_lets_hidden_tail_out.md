@@ -11,3 +11,7 @@ Found by the independent check of the mends for moves, with the script `checks/m
 **Test.** `PartingTest.norOnceTheHiddenZoneMovesOnToAnIslandOutOfReach`. `butTheTailGoesOnceThatIslandPublishesIt` guards the other side.
 
 **Cost.** A subscriber skips serials if it asks before the first origin has heard of a later `publish`. Each change of another island's feed looks at every tail.
+
+## What an independent check then tried
+
+An independent check saw the script pass. Nothing leaked when the hidden zone moved back to its first origin, which restarted and gave it to an island out of reach. When the new island deleted the private name and published the zone again, the old origin sent that name to the subscriber's files, though no lookup or `history` showed it afterwards. That does not happen with 0.5.0, or without the move: see `publish_after_move_sends_deleted_name`.

@@ -11,3 +11,7 @@ Script: `second_resume_stops_served_zones`. Found by the independent check of th
 **Test.** `OwnSuffixesTest.aSecondOrderStopsNothingThatTheFirstResumed`, and the two after it.
 
 **Cost.** One stored set.
+
+## What an independent check then tried
+
+An independent check ran the script and three other series of orders, with exceptions and a kill. Orders added up, and naming a part of a saved `--all` took back the rest, as the manual says. After a saved order, `resume depot. --no-wait` replied that it was saved too, and advised `--no-wait`.

@@ -11,3 +11,7 @@ Script: `short_outage_lets_silent_types_starve_names`. Found by the independent 
 **Test.** `OutsideTest.typesThatNeverReplyHoldUpNoAddressAfterAnOutage`, seen to fail without the fix.
 
 **Cost.** The echo of a name that lacks types may be noticed a look later.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A name that Unbound or BIND only echoed from the gateway was still marked stale.

@@ -11,3 +11,7 @@ Found by the independent check of 0.5.0.
 **Test.** `FleetOperatorTest.soIsASilentSiteThatLacksAChangeToAFetchedName`, with a change before and after the silence is found. Both fail without the fix.
 
 **Cost.** The lag is dated by the site's last message, which may be before the change.
+
+## What an independent check then tried
+
+An independent check changed a fetched name while its site was off, and between planned contacts; the site was listed in both cases. A change to another name of that zone listed it too. But if the change was sent into a failing link and headquarters then restarted between contacts, the site counted as current.

@@ -11,3 +11,7 @@ Script: `site_list_hides_dismissed_site`. Found by the independent check of the 
 **Test.** `FleetOperatorTest.aDismissedSiteIsBehindUntilItIsBack`, which fails without the fix. It also failed a first attempt, which passed over sites that had never been heard.
 
 **Cost.** One small row for each dismissed island. The site is not listed for the round trip between being heard and subscribing again.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. A running site that was dismissed did not stay in the list.

@@ -13,3 +13,7 @@
 **Cost.** One more copy is made and sealed.
 
 **Left.** [KO5](held-names-miss-as-a-copy-lands.md) stays open for a copy that a reply overtakes, and by reading for an old copy that a hub has kept.
+
+## What an independent check then tried
+
+An independent check saw the script pass. It also had the fresh copy made while another island was half way through the old one, on a slow link. That island took as many bytes as with 0.5.0, within 1%, and had all 20 later updates.

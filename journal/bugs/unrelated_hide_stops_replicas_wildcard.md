@@ -11,3 +11,7 @@ Found by the independent check of the mends for moves, with the script `checks/m
 **Test.** `CutsTest.aHideThatMergesNothingStopsNoWildcardOrDenial`.
 
 **Cost.** The seam remains if the zone above delegates the cut, or covers it by a wildcard or DNAME. Asking only for names at or below the cut was rejected: a replica from before a new wildcard would deny a name that always resolved. `aNameThatANewWildcardTakesOverByHidingIsNotDenied` guards that.
+
+## What an independent check then tried
+
+An independent check saw the script pass: the replica answered its wildcard and gave its denial in the outage. The script `kept_copy_denies_names_merged_by_hide` still passed too.

@@ -11,3 +11,7 @@
 **Test.** `ReplyTrailTest`.
 
 **Cost.** One row for each origin. Those late replies are checked no better than by 0.5.0.
+
+## What an independent check then tried
+
+An independent check ran the script on data that 0.5.0 wrote. The island made 6,500 requests for 6,500 names.

@@ -11,3 +11,7 @@ Script: `upgrade_leaves_site_from_export_unbriefed`. Found by the independent ch
 **Test.** `FleetOrdersTest.soDoesOneThatFormat5LeftUnbriefed`, which fails without the fix.
 
 **Cost.** One briefing for each site after the upgrade.
+
+## What an independent check then tried
+
+An independent check ran the script, and then upgraded only headquarters. The site, still at 0.5.0, kept a name that it had fetched from another site, got a change to it, and resolved a site that joined later.

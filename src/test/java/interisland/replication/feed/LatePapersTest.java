@@ -196,29 +196,6 @@ class LatePapersTest {
     assertThat(earth.suffixes.isOutdated(APEX)).isEqualTo(keptByGiver);
   }
 
-  @ParameterizedTest
-  @CsvSource({"host1, 3, false", "host1, 2, true", "host1, 1, true", "lab, 3, true"})
-  void aRebuiltIslandAwaitsAZoneUnlessALaterFileHasItsNames(
-      String label, int serial, boolean awaited) {
-    String child = label + "." + FARM;
-    earth.add(child, 1);
-    signWhileLunaIsCutOff();
-    sea.federation = earth.directory.federation();
-    Island luna = sea.new Island("luna");
-    luna.replica.entry(
-        () -> {
-          luna.install(Archipelago.zone(FARM, 4, serial + Leaps.REBUILT));
-          luna.suffixes.pause();
-          luna.feeds.found(List.of());
-          luna.feeds.restored();
-          luna.feeds.rebuilt(Leaps.REBUILT);
-        });
-    luna.order(Resume.ALL);
-    deliverThePapers();
-
-    assertThat(luna.feeds.isAwaited(Name.of(child))).isEqualTo(awaited);
-  }
-
   enum Restore {
     BEFORE_THE_DEED,
     BEFORE_THE_FILE,

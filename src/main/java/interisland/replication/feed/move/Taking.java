@@ -21,7 +21,6 @@ import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
-import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.List;
@@ -116,11 +115,6 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
           .forEach(each -> settings.put(each.apex(), each));
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
-          .map(
-              apex ->
-                  unchecked && wasMerged(apex.name(), papers)
-                      ? new Papers.Apex(apex.name(), null, apex.ceiling())
-                      : apex)
           .forEach(apex -> await(apex, settings.get(apex.name()), unchecked));
       List<Papers.Followed> followed = Objects.requireNonNullElse(papers.followed(), List.of());
       dropUnnamedFollowers(deed, followed);
@@ -137,20 +131,6 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         await(Papers.unknown(suffix).apexes().getFirst(), null, false);
       }
     }
-  }
-
-  /**
-   * Whether a rebuilt island has a zone's names in the zone above, by a file from after the move. A
-   * delegation shows no such thing: the zone's own file may be missing.
-   */
-  private boolean wasMerged(Name name, Papers papers) {
-    Zone above = context.editor().snapshot().enclosing(name);
-    return above != null
-        && !above.apex().equals(name)
-        && registry.tenures.isCurrent(above)
-        && above.exists(name)
-        && requireNonNull(above.verdict(name)).kind() == Verdict.Kind.EXISTS
-        && registry.tenures.beganAfterMove(above.apex(), papers.ceiling(above.apex()));
   }
 
   /** Whether the last holder may still have zones under the suffix, though it signed no deed. */
