@@ -11,3 +11,7 @@ Script: `cap_raises_alarms_of_a_broken_link`. Found by an independent check.
 **Tests.** `RealLinkTest.alarmsThatACapMayCauseNameIt`.
 
 **Cost, and what was rejected.** None. They are still raised, since the receiver cannot tell a cap from a loss.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

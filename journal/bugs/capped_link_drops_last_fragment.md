@@ -11,3 +11,7 @@ Script: `capped_link_drops_last_fragment`. Found by an independent check.
 **Tests.** `RealLinkTest.aCapAdmitsEveryFragmentThoughEachGoesToTwoAddresses`.
 
 **Cost, and what was rejected.** Under a small cap, a log entry for each fragment.
+
+## What an independent check then tried
+
+An independent check ran the script three times on busy cores. Twice it passed, in 14 and 28 s. Once its set-up failed, as the first small change took over 60 s, and that was not traced.

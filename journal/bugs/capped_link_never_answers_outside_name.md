@@ -11,3 +11,7 @@ Script: `capped_link_never_answers_outside_name`. Found by an independent check.
 **Tests.** `CappedLinkTest.anOutsideNameIsAnsweredFromTheShareThatIsKeptForMisses`.
 
 **Cost, and what was rejected.** Changes that wait ahead of the answer leave with it.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

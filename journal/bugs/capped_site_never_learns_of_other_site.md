@@ -11,3 +11,7 @@ Script: `capped_site_never_learns_of_other_site`. Found by an independent check.
 **Tests.** `JoinsTest.aCapHoldsBackNoWishNorItsBriefing`, `RealLinkTest.onlyHurriedNoticesUseTheShareThatACapKeepsForMisses`.
 
 **Cost, and what was rejected.** News that waits ahead of them uses the last quarter too. Admitting all notices would have let news eat it. A relay's cap still holds them.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `dead_island_fills_stcp_agent`. Found by an independent check.
 **Tests.** `OneMachineTest.aNewConnectionToAnAgentIsNoSignOfLifeOfTheIslandBehindIt`.
 
 **Cost, and what was rejected.** If the agent itself had died unnoticed, all past 1,024 packets waits for one answer. The connection is still closed, since nothing else finds a dead STCP agent.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

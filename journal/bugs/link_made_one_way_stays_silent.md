@@ -11,3 +11,7 @@ Script: `link_made_one_way_stays_silent`. Found by an independent check.
 **Tests.** `OutdatedLessonTest.aSilenceEndsWhenThePlanLeavesNoWayBack`.
 
 **Cost, and what was rejected.** Packets that it held are then sent once, and left to their source.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `loss_at_end_of_pass_waits_for_next_pass`. Found by an independent check
 **Tests.** `OutdatedLessonTest.whatTheEndOfAPassLosesTakesAnOpenRelay`.
 
 **Cost, and what was rejected.** A source repeats nothing that was acknowledged. A relay cannot know, so it repeats the last round trip of its pass by the other way.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

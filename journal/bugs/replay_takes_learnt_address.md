@@ -11,3 +11,7 @@ Found by an independent check.
 **Tests.** `UdpConvergenceLayerTest.aLearntAddressOutlivesReplaysAndOtherNeighboursEdits`.
 
 **Cost, and what was rejected.** A replay still costs one silence, and the replayer gets copies of sealed bundles, which count against a cap. Creation times are not under the tag, and 0.5 answers no challenge. Sending to both addresses at once would have doubled each reply after a NAT's new port.
+
+## What an independent check then tried
+
+An independent check read the change, and ran sites with learnt addresses through restarts and changes of the lead. It did not try a replay on real processes.

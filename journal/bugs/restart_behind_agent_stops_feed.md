@@ -11,3 +11,7 @@ Script: `restart_behind_agent_stops_feed`. Found by an independent check.
 **Tests.** `OneMachineTest.anAgentMayDeliverToAFollower`.
 
 **Cost, and what was rejected.** Behind a station each follower sends the leader a message for each report, and two a second for data. Logging the reports would have cost up to 40 entries a second. Ignoring notes while the leader hears anything would fail with an agent that spreads bundles over its sessions.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed. It also upgraded three gateways one by one from 0.5.0, behind a station and beside a neighbour that stayed at 0.5.0. Changes flowed both ways within 2 s after each step, and no gateway had an alarm then.

@@ -11,3 +11,7 @@ Script: `short_fade_slows_long_hop`. Found by an independent check.
 **Tests.** `OutdatedLessonTest.aShortFadeLeavesALongHopAtItsRate`, `yesterdaysSlowLinkDoesNotSlowTodaysBacklog`.
 
 **Cost, and what was rejected.** The trial still runs for about as long as the fade did. A long hop that really is slow is measured anew for each backlog.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `short_thin_contact_shadows_open_route`. Found by an independent check.
 **Tests.** `OutdatedLessonTest.aContactThatIsTooShortForAFullDatagramCarriesFragments`.
 
 **Cost, and what was rejected.** The fragments' headers. Routing round the contact would have failed where it is the only one.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `silent_link_behind_agent_raises_no_alarm`. Found by an independent chec
 **Tests.** `ReachTest`.
 
 **Cost, and what was rejected.** Two searches a second for each silent neighbour, in a federation with agents.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `slow_spell_ends_short_contacts_for_good`. Found by an independent check
 **Tests.** `OutdatedLessonTest.shortContactsOutliveASlowSpell`.
 
 **Cost, and what was rejected.** Up to three lost packets for each test, and a new search if a policer lets the burst pass. The usual trial needs 64 packets, or ten minutes at the floor. One at the plan's rate would offer a thin modem 750 kB each time.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

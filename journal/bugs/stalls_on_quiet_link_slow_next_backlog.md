@@ -11,3 +11,7 @@ Script: `stalls_on_quiet_link_slow_next_backlog`. Found by an independent check.
 **Tests.** `OutdatedLessonTest.stallsOfSmallChangesDoNotSlowTheNextBacklog`.
 
 **Cost, and what was rejected.** Flows that give one sample each lower no rate.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

@@ -11,3 +11,7 @@ Script: `station_drops_keepalives`. Found by an independent check.
 **Tests.** `StationTest`.
 
 **Cost, and what was rejected.** The keepalives that the manual already counts.
+
+## What an independent check then tried
+
+An independent check read the change and ran its script on real processes, where it passed. It tried no other input.

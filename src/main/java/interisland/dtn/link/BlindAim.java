@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ final class BlindAim {
 
   private long movedAt;
   private Frame.@Nullable Source latestLone;
+  private boolean relays;
 
   /** Copies and pulses go to any address, since no source would tell of their loss. */
   boolean scatters(Frame frame) {
@@ -24,6 +26,27 @@ final class BlindAim {
             && latestLone.sequence() >= lone.sequence();
     latestLone = copy ? latestLone : lone;
     return copy;
+  }
+
+  /**
+   * Others' packets go to two addresses, since only their source learns of a loss. So does the
+   * repair on a hop that has carried any.
+   */
+  boolean doubles(Frame frame, Predicate<Frame.Source> inTransit) {
+    boolean doubled =
+        switch (frame) {
+          case Frame.Source source -> inTransit.test(source);
+          case Frame.Lone(Frame.Source source) -> inTransit.test(source);
+          case Frame.Repair _ -> relays;
+          default -> false;
+        };
+    relays |= doubled;
+    return doubled;
+  }
+
+  /** Picks the second of two addresses. It changes, as both may be dead. */
+  static int turn(long now) {
+    return (int) (now / STAY_MS);
   }
 
   /**

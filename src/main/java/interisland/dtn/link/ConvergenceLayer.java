@@ -73,6 +73,17 @@ public interface ConvergenceLayer {
     sendPaid(party, datagram, false, paid);
   }
 
+  /**
+   * Sends a copy of data to another address than {@link #sendPaid} does, if the party has one. A
+   * number picks it.
+   */
+  default void sendCopy(String party, int draw, byte[] datagram, BooleanSupplier paid) {}
+
+  /** Whether this node has learnt an address of that party, which the other gateways may lack. */
+  default boolean hasLearntAddress(String party) {
+    return false;
+  }
+
   /** Whether a NAT may lie between us and that party, and forget us while we send nothing. */
   default boolean needsKeepalives(String party) {
     return false;

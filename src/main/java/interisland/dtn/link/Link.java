@@ -358,10 +358,24 @@ public final class Link {
       neighbour.heard(note.tag(), now);
       note.frames().forEach(frame -> take(neighbour, frame, note.tag(), 0, now));
     }
-    if (neighbour.sender.isSilent()
-        && ownFault.heardByFollower(neighbour.name, neighbour.timing, now)) {
-      passLead.run();
+    if (!neighbour.sender.isSilent()) {
+      return;
     }
+    if (ownFault.heardByFollower(neighbour.name, neighbour.timing, now)) {
+      passLead.run();
+    } else {
+      for (String witness : ownFault.toProbe(neighbour.name, this::isWitness, now)) {
+        neighbour(witness).owe(new Frame.Probe(false));
+        activate(neighbour(witness), BUSY_POLL_MS);
+      }
+    }
+  }
+
+  /** See {@link OwnFault}. */
+  private boolean isWitness(String party) {
+    return topology.knows(party)
+        && node.wire().hasLearntAddress(party)
+        && !neighbour(party).sender.isSilent();
   }
 
   private void take(Neighbour neighbour, Frame frame, byte[] tag, int bytes, long now) {
@@ -378,6 +392,10 @@ public final class Link {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
     } else if (frame instanceof Frame.Invitation) {
       answerOutsidePlan(neighbour, now);
+    } else if (frame instanceof Frame.Probe(boolean answer)
+        && answer
+        && isWitness(neighbour.name)) {
+      ownFault.witnessAnswered(now);
     }
     if (!isData(frame)) {
       activate(neighbour, BUSY_POLL_MS);
@@ -615,7 +633,7 @@ public final class Link {
       addToBatch(neighbour, frame, window.to(), now);
       return 0;
     }
-    Pacer.Outlet outlet = outlet(neighbour, frame, window.to(), now);
+    Pacer.Outlet outlet = outlet(neighbour, frame, pacer, window, now);
     datagrams(neighbour, frame, now).forEach(datagram -> pacer.hold(datagram, outlet));
     release(pacer, window, now);
     return 0;
@@ -626,7 +644,9 @@ public final class Link {
   }
 
   /** Chooses which of a party's addresses get the datagrams of a frame. */
-  private Pacer.Outlet outlet(Neighbour neighbour, Frame frame, String to, long now) {
+  private Pacer.Outlet outlet(
+      Neighbour neighbour, Frame frame, Pacer pacer, Window window, long now) {
+    String to = window.to();
     ConvergenceLayer wire = node.wire();
     if (neighbour.isSoughtBy(frame)) {
       return (datagram, paid) -> wire.search(to, datagram, paid);
@@ -635,15 +655,17 @@ public final class Link {
     } else if (neighbour.isAimedBlind() && neighbour.aim.scatters(frame)) {
       int draw = node.random().nextInt();
       return (datagram, paid) -> wire.scatter(to, draw, datagram, paid);
-    } else if (neighbour.isAimedBlind() && isInTransit(frame)) {
-      aimElsewhere(neighbour, 0, now); // only the source learns of a loss, so no address is kept
+    } else if (neighbour.isAimedBlind() && neighbour.aim.doubles(frame, this::isInTransit)) {
+      return (datagram, paid) -> {
+        wire.sendPaid(to, datagram, false, paid);
+        wire.sendCopy(to, BlindAim.turn(now), datagram, pacer.counting(window, datagram, paid));
+      };
     }
     return (datagram, paid) -> wire.sendPaid(to, datagram, !isData(frame), paid);
   }
 
-  private boolean isInTransit(Frame frame) {
-    return frame instanceof Frame.Source source
-        && Packet.read(source.packet()).source() != topology.number(topology.self());
+  private boolean isInTransit(Frame.Source source) {
+    return Packet.read(source.packet()).source() != topology.number(topology.self());
   }
 
   private void addToBatch(Neighbour neighbour, Frame frame, String to, long now) {

@@ -1,15 +1,27 @@
 package interisland.dtn.link;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Decides when a leader takes a neighbour's silence for a fault of its own machine, and lets a
  * follower that hears the neighbour try. Times are mission milliseconds.
+ *
+ * <p>A witness is a sound neighbour whose address the leader has learnt, so that a new leader would
+ * lose it for a while. Its answer to a probe shows that the leader can send.
  */
 final class OwnFault {
   /** Time for another probe, unless the leader hears nobody. */
   private static final long PATIENCE_MS = 20_000;
+
+  /** Longer than a neighbour's probes take to try each gateway. */
+  private static final long TURN_MS = 60_000;
+
+  private static final long MANY_TURNS_MS = 5 * TURN_MS;
+  private static final int WITNESSES = 3;
+  private static final long PROBE_EVERY_MS = 2000;
 
   private static final long FIRST_PAUSE_MS = 3_600_000;
   private static final long LAST_PAUSE_MS = 24 * FIRST_PAUSE_MS;
@@ -20,12 +32,35 @@ final class OwnFault {
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Map<String, Long> suspectedAt = new HashMap<>();
   private long anyHeardAt;
+  private long probedAt;
+  private long witnessedAt;
   private long passedAt;
   private long pauseMs;
 
   void heardHere(String neighbour, long now) {
     heardAt.put(neighbour, now);
     anyHeardAt = now;
+  }
+
+  void witnessAnswered(long now) {
+    witnessedAt = now;
+  }
+
+  /** The witnesses to probe now about a silent neighbour: those that were heard last. */
+  List<String> toProbe(String neighbour, Predicate<String> isWitness, long now) {
+    long since = suspectedAt.getOrDefault(neighbour, now);
+    if (witnessedAt > since
+        || now - since > PATIENCE_MS
+        || (probedAt >= since && now - probedAt < PROBE_EVERY_MS)) {
+      return List.of();
+    }
+    probedAt = now;
+    return heardAt.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .filter(isWitness)
+        .limit(WITNESSES)
+        .toList();
   }
 
   /** The neighbour is not silent. */
@@ -40,17 +75,19 @@ final class OwnFault {
   /**
    * A follower has heard a silent neighbour. Returns whether to pass it the lead. If the leader
    * hears anybody, the fault may be the link's, so that is tried ever more seldom, however many are
-   * silent.
+   * silent. It is not tried if the leader hears that neighbour too, and a witness has answered.
    */
   boolean heardByFollower(String neighbour, Timing timing, long now) {
     long since = suspectedAt.merge(neighbour, now, Math::min);
     long overdue = timing.answer(since).map(Timing.Answer::overdue).orElse(Long.MAX_VALUE);
     long restedMs = Math.abs(now - passedAt);
-    boolean unheard = heardAt.getOrDefault(neighbour, 0L) < since - PATIENCE_MS;
+    boolean unheard = isLost(heardAt.getOrDefault(neighbour, 0L), since, now);
     boolean due =
-        anyHeardAt < since - PATIENCE_MS
+        isLost(anyHeardAt, since, now)
             ? now > overdue
-            : now - PATIENCE_MS > overdue && restedMs >= (unheard ? pauseMs / HASTE : pauseMs);
+            : (unheard || witnessedAt <= since)
+                && now - PATIENCE_MS > overdue
+                && restedMs >= (unheard ? pauseMs / HASTE : pauseMs);
     if (due) {
       passedAt = now;
       pauseMs =
@@ -58,5 +95,11 @@ final class OwnFault {
       dismissAll();
     }
     return due;
+  }
+
+  /** Whether what was last heard then is heard no more, for a suspicion that began at a time. */
+  private static boolean isLost(long lastHeard, long since, long now) {
+    return lastHeard < since - PATIENCE_MS
+        || now - lastHeard > (lastHeard < since ? TURN_MS : MANY_TURNS_MS);
   }
 }

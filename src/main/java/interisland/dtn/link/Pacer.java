@@ -86,6 +86,14 @@ final class Pacer {
     } while (isHolding() && fragmentBytes.isEmpty() && !window.isCapped());
   }
 
+  /** Pays for a copy of a datagram with its time on the link too. */
+  BooleanSupplier counting(Window window, byte[] copy, BooleanSupplier paid) {
+    return () -> {
+      sent(window, copy.length);
+      return paid.getAsBoolean();
+    };
+  }
+
   void sent(Window window, int datagramBytes) {
     freeAt += millis(window, datagramBytes + BundleFraming.IP_AND_UDP_BYTES);
   }

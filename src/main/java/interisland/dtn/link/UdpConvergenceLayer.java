@@ -171,6 +171,20 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     sendTo(party, () -> targets(party, turn, false), datagram, paid);
   }
 
+  @Override
+  public void sendCopy(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+    int count = listed(party).size();
+    if (count > 1 && paid.getAsBoolean()) {
+      int turn = chosen.getOrDefault(party, 0) + 1 + Math.floorMod(draw, count - 1);
+      send(party, listed(party).get(turn % count), datagram);
+    }
+  }
+
+  @Override
+  public boolean hasLearntAddress(String party) {
+    return unlisted.containsKey(party);
+  }
+
   private void sendTo(
       String party,
       Supplier<Collection<InetSocketAddress>> targets,

@@ -200,6 +200,18 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   @Override
+  public void sendCopy(String party, int draw, byte[] bundle, BooleanSupplier paid) {
+    if (!peers.containsKey(party)) {
+      datagrams.sendCopy(party, draw, bundle, paid);
+    }
+  }
+
+  @Override
+  public boolean hasLearntAddress(String party) {
+    return !peers.containsKey(party) && datagrams.hasLearntAddress(party);
+  }
+
+  @Override
   public void proven(String party) {
     datagrams.proven(party);
   }

@@ -211,6 +211,22 @@ class UdpConvergenceLayerTest {
   }
 
   @Test
+  void aCopyGoesToAnotherAddressThanTheChosenOne() throws IOException {
+    try (var first = new DatagramSocket(ANY_PORT);
+        var second = new DatagramSocket(ANY_PORT);
+        var wire =
+            UdpConvergenceLayer.open(
+                ANY_PORT, Map.of("mars", List.of(address(first), address(second))), new Alarms())) {
+      wire.sendCopy("mars", -3, new byte[] {1}, () -> true);
+      wire.silent("mars");
+      wire.sendCopy("mars", 4, new byte[] {2}, () -> true);
+
+      assertThat(receive(second).getData()).containsExactly(1);
+      assertThat(receive(first).getData()).containsExactly(2);
+    }
+  }
+
+  @Test
   void probesTryEveryAddressAndLeaveTheChosenOneAlone() throws IOException {
     try (var first = new DatagramSocket(ANY_PORT);
         var second = new DatagramSocket(ANY_PORT);

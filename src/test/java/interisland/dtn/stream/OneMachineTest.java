@@ -69,6 +69,60 @@ class OneMachineTest {
   }
 
   @Test
+  void anotherSitesOutageLeavesTheLeadWhereASiteBehindANatIsKnown() {
+    Island a = shoreWithAnIdleShip();
+    var _ = new Island(space, "b");
+    space.direction("a", "b").down = true;
+    a.write("b", Channel.DELTA, 1, 100);
+    space.run(2 * HOUR);
+
+    assertThat(a.leadsPassed).isZero();
+  }
+
+  @Test
+  void anIdleSiteBehindANatKeepsNoLeaderThatCannotSend() {
+    Island a = shoreWithAnIdleShip();
+    Island b = new Island(space, "b");
+    Island.Gateway mute = a.gateways.getFirst();
+    for (String site : List.of("b", "ship")) {
+      space.direction("a", site).drop = () -> a.gateways.getFirst().equals(mute);
+    }
+    a.write("b", Channel.DELTA, 1, 100);
+
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * MINUTE)).isTrue();
+  }
+
+  private Island shoreWithAnIdleShip() {
+    space.keepalives = true;
+    space.unlisted = List.of("ship");
+    space.islands("ship").link("a", "ship", ALWAYS, RATE, 300, Noise.NONE);
+    space.link("a", "b", ALWAYS, RATE, 300, Noise.NONE).publish();
+    var _ = new Island(space, "ship");
+    return new Island(space, "a", 3, 1);
+  }
+
+  @Test
+  void aLeaderThatGoesDeafOnABusyLinkWaitsOutNoPause() {
+    space.keepalives = true;
+    space.link("a", "b", ALWAYS, RATE, 300, Noise.NONE).publish();
+    Island a = new Island(space, "a", 3, 1);
+    Island b = new Island(space, "b");
+    space.direction("a", "b").down = true;
+    a.write("b", Channel.DELTA, 1, 100);
+    space.run(10 * MINUTE);
+    space.direction("a", "b").down = false;
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, MINUTE)).isTrue();
+    space.run(3 * SECOND);
+    Island.Gateway cutOff = a.gateways.getFirst();
+    cutOff.deaf = true;
+    space.direction("a", "b").drop = () -> a.gateways.getFirst().equals(cutOff);
+    a.write("b", Channel.DELTA, 1, 100);
+    b.write("a", Channel.DELTA, 1, 100);
+
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 2, 90 * SECOND)).isTrue();
+  }
+
+  @Test
   void neighboursThatHearNobodySeldomMoveTheLead() {
     space.keepalives = true;
     space.islands("c", "d");
@@ -130,6 +184,20 @@ class OneMachineTest {
     ring("a", "r", "b", 300);
     space.direction("r", "b").addresses = List.of(false, false, true);
     arrives(20, 20_000, 5 * MINUTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneDeadGatewayDelaysNothingThatARelayPassesOn(int dead) {
+    ring("a", "r", "b", 300);
+    space.direction("r", "b").addresses = List.of(dead != 0, dead != 1, dead != 2);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    for (int sent = 1; sent <= 12; sent++) {
+      a.write("b", Channel.DELTA, 1, 20_000);
+      space.run(10 * SECOND);
+      assertThat(b.read("a", Channel.DELTA)).isEqualTo(sent);
+    }
   }
 
   @Test

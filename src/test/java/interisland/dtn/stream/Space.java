@@ -87,6 +87,10 @@ final class Space {
   final List<byte[]> recorded = new ArrayList<>();
   boolean recording;
   boolean keepalives;
+
+  /** The parties whose addresses are learnt, as behind a NAT. */
+  List<String> unlisted = List.of();
+
   double spareShare = 1;
   Federation federation = new Federation(List.of(), List.of());
   Routes routes = new Routes(List.of());
@@ -224,6 +228,20 @@ final class Space {
         for (int copy = 1; copy < direction(from, party).paidFor; copy++) {
           var _ = paid.getAsBoolean();
         }
+      }
+
+      @Override
+      public void sendCopy(String party, int draw, byte[] datagram, BooleanSupplier paid) {
+        Direction way = direction(from, party);
+        if (way.addresses.size() > 1) {
+          int step = 1 + Math.floorMod(draw, way.addresses.size() - 1);
+          scatter(party, way.chosen + step, datagram, paid);
+        }
+      }
+
+      @Override
+      public boolean hasLearntAddress(String party) {
+        return unlisted.contains(party);
       }
 
       @Override
