@@ -20,7 +20,7 @@ public enum Share {
   /** One request's body that is read whole. For a moment it is held twice. */
   BODY(4, 256),
 
-  /** One name's records with those that a transaction adds. It is held many times over. */
+  /** One name's records before or after a transaction. They are held many times over. */
   NAME(20, 48);
 
   private final int parts;

@@ -109,13 +109,22 @@ final class Transfer {
     piece = Piece.of(List.of());
     room.giveBack(charge.getAndSet(0));
     after(
-        source.next(),
+        room.inTurn(this::read, background),
         next -> {
           lastPiece = next.isEmpty();
-          next.ifPresent(read -> charge.set(room.take(read.heapBytes())));
           piece = next.orElseGet(() -> Piece.of(List.of(soa)));
           proceed();
         });
+  }
+
+  private CompletableFuture<Optional<Piece>> read() {
+    return source
+        .next()
+        .thenApply(
+            next -> {
+              next.ifPresent(read -> charge.set(room.take(read.heapBytes())));
+              return next;
+            });
   }
 
   private <T> void after(CompletableFuture<T> first, Consumer<T> step) {

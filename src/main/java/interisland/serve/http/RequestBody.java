@@ -21,6 +21,8 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Reads a call's body, and charges the call for what it keeps. The handler's thread owns it. */
 final class RequestBody {
@@ -28,7 +30,9 @@ final class RequestBody {
   private static final int HELD_A_JSON_BYTE = 16;
 
   private static final long ROOM = HeapBudget.PROCESS.bytesFor(Share.BODY);
-  private static final long JSON_ROOM = ROOM / 5;
+
+  /** What a string, an object or an array takes of the heap, apart from its content. */
+  private static final int JSON_OBJECT_BYTES = 48;
 
   private static final int CHUNK_BYTES = 16 << 10;
 
@@ -122,10 +126,6 @@ final class RequestBody {
 
   /** The whole body. */
   byte[] bytes(int limit) throws IOException {
-    return bytes(limit, ROOM);
-  }
-
-  private byte[] bytes(int limit, long room) throws IOException {
     List<byte[]> chunks = new ArrayList<>();
     int length = 0;
     for (byte[] chunk = chunk(stream()); chunk.length > 0; chunk = chunk(stream())) {
@@ -134,11 +134,11 @@ final class RequestBody {
         throw new Refusal(
             Refusal.Reason.TOO_LARGE, "the body is over its limit of " + limit + " bytes");
       }
-      if (length > room) {
+      if (length > ROOM) {
         throw new Refusal(
             Refusal.Reason.TOO_LARGE,
             "a body of over %d bytes is too large for this node's heap of %d MiB"
-                .formatted(room, HeapBudget.PROCESS.heapBytes() >> 20));
+                .formatted(ROOM, HeapBudget.PROCESS.heapBytes() >> 20));
       }
       share.add(2L * chunk.length);
       chunks.add(chunk);
@@ -168,7 +168,8 @@ final class RequestBody {
   /** The body as one JSON value. */
   <T> T read(Class<T> type, int limit) throws IOException {
     try {
-      byte[] json = bytes(limit, JSON_ROOM);
+      byte[] json = bytes(limit);
+      requireRoomForValues(json);
       share.add((long) HELD_A_JSON_BYTE * json.length);
       T value = Json.MAPPER.readValue(json, type);
       if (value == null) {
@@ -177,6 +178,30 @@ final class RequestBody {
       return value;
     } catch (JacksonException e) {
       throw invalid("the body is not valid: " + e.getOriginalMessage());
+    }
+  }
+
+  /** JSON and its values together may take what any body does while it is held twice. */
+  private static void requireRoomForValues(byte[] json) {
+    long left = 2 * (ROOM - json.length);
+    if ((long) JSON_OBJECT_BYTES * json.length <= left) {
+      return;
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        left -=
+            token.isStructStart()
+                    || token == JsonToken.VALUE_STRING
+                    || (token.isScalarValue() && parser.streamReadContext().inArray())
+                ? JSON_OBJECT_BYTES
+                : 0;
+        if (left < 0) {
+          throw new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "the body has too many values for this node's heap of %d MiB"
+                  .formatted(HeapBudget.PROCESS.heapBytes() >> 20));
+        }
+      }
     }
   }
 

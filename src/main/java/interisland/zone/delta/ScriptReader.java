@@ -30,6 +30,9 @@ public final class ScriptReader {
 
   private static final int MAX_DATA_BYTES = 0xffff;
 
+  /** What every refusal of a name that is past its room says. */
+  public static final String LACKS_HEAP = "too large for the heap here";
+
   /** Room for the largest name that the format allows. */
   static final long ANY_NAME = Integer.MAX_VALUE;
 
@@ -158,7 +161,8 @@ public final class ScriptReader {
     int edit = edits.count();
     edits.beginAdds(deletes, count);
     guesses.start(edit);
-    long nameBytes = edits.bytesBefore(edit);
+    int before = edits.bytesBefore(edit);
+    long nameBytes = (long) before - (edits.adds(edit) - edits.deletes(edit));
     for (int i = 0; i < count; i++) {
       guesses.next();
       int kind = in(Column.KIND).u8();
@@ -170,7 +174,7 @@ public final class ScriptReader {
       guesses.saw(at);
       nameBytes += edits.size() - at + edits.deletes(edit) - edits.name(edit);
       // An origin with the same room may pass it a little, by updates that it takes at once.
-      if (nameBytes > nameRoom + nameRoom / 8) {
+      if (Math.max(before, nameBytes) > nameRoom + nameRoom / 8) {
         throw tooLarge(edits.owner(edit).toString(), nameRoom);
       }
     }
@@ -188,7 +192,9 @@ public final class ScriptReader {
             + name
             + " past "
             + (nameRoom >> 10)
-            + " KiB, which is too large for the heap here; give this island's gateways more memory");
+            + " KiB, which is "
+            + LACKS_HEAP
+            + "; give this island's gateways more memory");
   }
 
   private void data(Held held, int edit, int kind, int type) {

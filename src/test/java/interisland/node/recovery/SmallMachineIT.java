@@ -23,7 +23,10 @@ class SmallMachineIT {
     try (Drill drill = Drill.alone("small-name", 1)) {
       restart(drill, "earth", "256m");
       assertThatThrownBy(() -> addText(drill, 900)).hasMessageContaining("this node's heap");
-      addText(drill, 420);
+      String held = text(420);
+      update(drill, "", held);
+      assertThatThrownBy(() -> update(drill, held, text(420)))
+          .hasMessageContaining("this node's heap");
       addText(drill, 1);
       assertThatThrownBy(() -> addText(drill, 100)).hasMessageContaining("this node's heap");
       restart(drill, "earth", "256m");
@@ -54,7 +57,9 @@ class SmallMachineIT {
       addText(drill, 1100);
       drill.add("earth-1", "later.earth.");
       drill.awaitAlarm("tharsis-1", "zone-stopped");
-      assertThat(drill.alarms("tharsis-1")).contains("too large for the heap");
+      assertThat(drill.alarms("tharsis-1"))
+          .contains("too large for the heap")
+          .doesNotContain("refill earth.");
       restart(drill, "tharsis", "256m");
 
       restart(drill, "tharsis", "2g");
@@ -63,9 +68,32 @@ class SmallMachineIT {
   }
 
   @Test
+  void aNameThatFitsCanBeReplacedWhole() throws Exception {
+    try (Drill drill = Drill.up("small-replace", 1, 1)) {
+      restart(drill, "earth", "256m");
+      restart(drill, "tharsis", "256m");
+      String records = text(250);
+      update(drill, "", records);
+      drill.await("tharsis-1", "keys.earth.", "nodata");
+      update(drill, records, records.replace(" 60 IN ", " 90 IN "));
+      drill.add("earth-1", "later.earth.");
+      drill.await("tharsis-1", "later.earth.", "ok");
+    }
+  }
+
+  @Test
   void theLongestPlanReplacesAnotherAsLong() throws Exception {
-    try (Drill drill = Drill.up("small-plan", 1, 1)) {
-      restart(drill, "earth", "2g");
+    replaceLongestPlan("2g");
+  }
+
+  @Test
+  void aSmallAuthorityTakesTheLongestPlan() throws Exception {
+    replaceLongestPlan("512m");
+  }
+
+  private static void replaceLongestPlan(String authorityMemory) throws Exception {
+    try (Drill drill = Drill.up("small-plan-" + authorityMemory, 1, 1)) {
+      restart(drill, "earth", authorityMemory);
       restart(drill, "tharsis", "256m");
       String open =
           drill.client("earth-1").get("/v1/admin/federation").body().path("contacts").toString();
@@ -99,12 +127,19 @@ class SmallMachineIT {
 
   /** Adds so many records of 10 kB to one name. */
   private void addText(Drill drill, int count) throws Exception {
-    String records =
-        Stream.generate(() -> Stream.generate(this::word).limit(40).collect(joining(" ")))
-            .limit(count)
-            .map(text -> "\"keys.earth. 60 IN TXT " + text + "\"")
-            .collect(joining(","));
-    String update = "{\"zone\": \"earth.\", \"add\": [" + records + "]}\n";
+    update(drill, "", text(count));
+  }
+
+  private String text(int count) {
+    return Stream.generate(() -> Stream.generate(this::word).limit(40).collect(joining(" ")))
+        .limit(count)
+        .map(text -> "\"keys.earth. 60 IN TXT " + text + "\"")
+        .collect(joining(","));
+  }
+
+  private static void update(Drill drill, String deletes, String adds) throws Exception {
+    String update =
+        "{\"zone\": \"earth.\", \"delete\": [" + deletes + "], \"add\": [" + adds + "]}\n";
     drill.client("earth-1").post("/v1/updates", update.getBytes(US_ASCII));
   }
 

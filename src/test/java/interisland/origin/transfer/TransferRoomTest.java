@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
@@ -28,6 +29,14 @@ class TransferRoomTest {
     assertThat(first).isCompleted();
     assertThat(small).isCompleted();
     assertThat(transfer(300)).isCompleted();
+  }
+
+  @Test
+  void ordinaryPiecesWaitForRoom() {
+    var all = Stream.generate(() -> transfer(40)).limit(Transfers.MAX_AT_ONCE).toList();
+    assertThat(all).noneMatch(CompletableFuture::isDone);
+    reading.complete(true);
+    assertThat(all).allSatisfy(each -> assertThat(each).isCompleted());
   }
 
   /** Begins to send one name of so many records, of 10 kB each. */

@@ -1,0 +1,1 @@
+../known/stress_rig.py
