@@ -6,10 +6,10 @@ Found by the independent check of the fixes for memory. The script is `new_ttl_o
 
 **Cause.** The new bound on a name added the new records to all that it owned, though the transaction deleted that.
 
-**Fix.** `ScriptReader` and `NameRoom` subtract the deletions. A name that gains records must fit both before and after.
+**Fix.** At a subscriber, `ScriptReader` subtracts the deletions. A name that gains records must fit both before and after.
 
-**A failed attempt.** With full credit for deletions a subscriber of 256 MiB replaced 5 MB, but the origin ran out of heap at 4.6 MB, and at 13 MB with 512 MiB. So `NameRoom` credits two fifths of them.
+**A failed attempt.** With full credit for deletions a subscriber of 256 MiB replaced 5 MB, but the origin ran out of heap at 4.6 MB, and at 13 MB with 512 MiB. A `zone load` lost its connection at 3 MB. So `NameRoom` still gives no credit: a refusal at the origin loses nothing.
 
-**Cost.** A replacement holds both versions, so it needs more heap than an addition. An RFC 2136 update gets credit only for records that it deletes one by one, which matters within 64 kB of the bound.
+**Cost.** A replacement holds both versions, so it needs more heap than an addition.
 
 **Test.** `SmallMachineIT.aNameThatFitsCanBeReplacedWhole`.

@@ -64,7 +64,7 @@ record Advances(Source source, long beganAt) {
   private List<UpstreamCommand> parts(
       int serial, Delta delta, boolean current, @Nullable Zone ours) {
     boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
-    NameRoom.require(HeapBudget.PROCESS, ours, delta.deletes(), delta.adds());
+    NameRoom.require(HeapBudget.PROCESS, ours, delta.adds());
     List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
     List<UpstreamCommand> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {

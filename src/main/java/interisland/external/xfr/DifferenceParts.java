@@ -65,7 +65,7 @@ final class DifferenceParts implements Iterator<Pieces.Part> {
                 deletes.subList(deleted, deletes.size()), adds.subList(added, adds.size()));
       }
     }
-    NameRoom.require(HeapBudget.PROCESS, before, deletes, adds);
+    NameRoom.require(HeapBudget.PROCESS, before, adds);
     ready.addAll(Pieces.cut(deletes, adds, before));
   }
 }

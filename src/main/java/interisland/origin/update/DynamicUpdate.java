@@ -102,16 +102,7 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   }
 
   List<Rr> additions() {
-    return updatesOf(DClass.IN);
-  }
-
-  /** The records that it deletes one by one. */
-  List<Rr> deletions() {
-    return updatesOf(DClass.NONE);
-  }
-
-  private List<Rr> updatesOf(int dclass) {
-    return updates.stream().filter(item -> item.dclass() == dclass).map(Item::record).toList();
+    return updates.stream().filter(item -> item.dclass() == DClass.IN).map(Item::record).toList();
   }
 
   /** Returns the rcode, having changed the draft only if that is NOERROR. */

@@ -92,7 +92,7 @@ public final class Updater {
         large = transaction.bytes() > Pieces.BYTES;
         own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
         if (large || weight + own > Pieces.BYTES) {
-          NameRoom.require(HeapBudget.PROCESS, recent, transaction.deletes(), transaction.adds());
+          NameRoom.require(HeapBudget.PROCESS, recent, transaction.adds());
         }
       } catch (Refusal refusal) {
         stop = refusal;
@@ -195,8 +195,7 @@ public final class Updater {
     }
     if (weight > Pieces.BYTES) {
       try {
-        NameRoom.require(
-            HeapBudget.PROCESS, recent(update.zone()), update.deletions(), update.additions());
+        NameRoom.require(HeapBudget.PROCESS, recent(update.zone()), update.additions());
       } catch (Refusal refusal) {
         return CompletableFuture.failedFuture(refusal);
       }

@@ -70,7 +70,7 @@ class SmallMachineIT {
   @Test
   void aNameThatFitsCanBeReplacedWhole() throws Exception {
     try (Drill drill = Drill.up("small-replace", 1, 1)) {
-      restart(drill, "earth", "256m");
+      restart(drill, "earth", "2g");
       restart(drill, "tharsis", "256m");
       String records = text(250);
       update(drill, "", records);
