@@ -203,6 +203,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
 | [checks-of-0.6](checks-of-0.6.md) | who tried the mends of 0.6, the checks that changed, and what is left |
 | [promises-at-185f5fcb](promises-at-185f5fcb.md) | a record of 0.5.0, judged against each promise |
+| [checking-the-limits-without-a-fix](checking-the-limits-without-a-fix.md) | which claims that a fault has no fix held |
 | [promises-at-babe8aa7](promises-at-babe8aa7.md) | the same after the first mends of 0.6 |
 
 ## Older words

@@ -1,17 +1,12 @@
 # A rebuilt island awaited a zone that it had merged
 
-Found by the independent check of the mends for moves, with the script `checks/mended/rebuilt_island_awaits_zone_that_it_merged.py`. Version 0.5.0 has it too.
+Found by the independent check of the mends for moves, with the script `checks/known/rebuilt_island_awaits_zone_that_it_merged.py`. Version 0.5.0 has it too.
 
 **How it showed.** An island took two zones in a move, merged them, and was rebuilt. The merged names missed.
 
 **Cause.** It read the old papers again, and awaited each zone of theirs that it lacked.
 
-**Fix.** `Taking` treats such a zone as removed if the zone above has its names, and began as a file from after the move. Its ceiling is still taken over.
+**The attempt.** `Taking` took such a zone for merged if the zone above had a name at its apex, and began as a file from after the move.
+An independent check then rebuilt an island without the child's file, and with one leftover record in the parent. The child's names were denied (`leftover_record_passes_for_a_merge`). A false denial is worse than a miss under an alarm, so the change was undone, and the bug is **still open**.
 
-**Test.** `LatePapersTest.aRebuiltIslandAwaitsAZoneUnlessALaterFileHasItsNames`.
-
-**Cost.** A zone that was removed without a merge, or is only delegated, is still awaited until the operator gives it up. The island cannot tell that from a forgotten file.
-
-## What an independent check then tried
-
-An independent check saw the script pass. It then rebuilt an island without the file of a child zone that had never been merged. One leftover record in the zone above made it deny the child's names with no `zone-awaited`, where 0.5.0 awaits the zone: see `leftover_record_passes_for_a_merge`.
+**Left to try.** Keep awaiting the zone, answer the names that the parent has, and let the rest miss.

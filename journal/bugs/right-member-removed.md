@@ -5,7 +5,7 @@ KW34. Test id: `right-member-removed`. It is the stated cost of [an earlier mend
 **How it shows.** Two gateways differ, and each passes its own checks. The operator removes the right one, and the other answers from its wrong state.
 
 **The attempt.** Where only the stores differ, members already apply their log again from the checkpoint. We made `Comparer` do that for zones too. A record that went wrong after the checkpoint was then mended before any removal, at a leader and at a follower.
-But six cases of four tests in `AstrayTest` failed, which expect such a dispute to last, or a third member to settle it. The replay probably just ends their faults early, but we did not trace each, so the change was taken back. It is worth finishing.
+But six cases of four tests in `AstrayTest` failed, which expect such a dispute to last, or a third member to settle it. The replay probably just ends their faults early, but we did not trace each, so the change was taken back. A second try put those six faults into a checkpoint, and passed. It was held back for the fault that the check below found, which setting `wrongThrough` before the replay mends. By reading, the replay also makes a member wrong whose memory is right and whose checkpoint is not.
 
 **What no rule can mend.** A difference that both checkpoints hold. Each side then repeats its own state, and removing the right member looks like removing the wrong one. Refusing in both cases would leave no way out of a dispute between two.
 
