@@ -52,12 +52,15 @@ These took rules 2 to 7 for zones, and the six kinds of fault in the core and th
 Three independent checks of babe8aa7 took the feeds with [a record](promises-at-babe8aa7.md), the new rules with the hand-over, and the clients that read. They found 12 new bugs.
 Eleven more each tried a group of mends, and each again found faults that a mend had caused or missed. One also tried [the claims that a fault has no fix](checking-the-limits-without-a-fix.md), and refuted several.
 
+At about 26384dc3, on overloaded cores, 178 of the 182 scripts of earlier mends passed, and 31 of the 35 of losses. Six of the rest are in the tables of changed checks. `returning_gateway_chases_updates_for_ever` ran out of time. So did `disk_that_comes_back_outvotes_saved_update`, which lost nothing, but had a gateway still refusing after 45 s.
+
 Seed 23 failed on working copies, with directories that never agreed. At 298f62b6 they differed only in one deed's giver, which is KW2.
 
 | check | change | an independent check found it |
 |---|---|---|
 | `restore_skips_inbox_answers`, `restored_inbox_stuck_behind_expired_answers`, `restored_island_deaf_after_neighbours_rotation`, two scripts in `checks/mended`, one case of `RestoreIT` and two of `RollbackTest` | They give `resume`, for which replicas now wait. The first three fail without it, and have copies in `checks/mended`. | as strict |
 | `taken_back_island_denies_moved_zone` | the same | not read |
+| `resume_publishes_zone_that_neighbour_saw_hidden` | It probes a replica before `resume`, so its copy in `checks/mended` gives `serve-stale` first. | not read |
 | `restore_before_primary_add_lowers_serial` | It gives the `--supersede` that the product asks for. | weaker at first; as strict once its `--replace` was back |
 | one case each of `CeilingsTest`, `UnknownSitesTest`, `BranchesTest` and `FenceTest`, and the simulation's `Bars` | They expected the old behaviour. | as strict or stricter |
 | `CappedLinkTest`, the expected failure of `expected_at` | Its tickets come sooner, as a silent link had come to hide the bug. | sound |
