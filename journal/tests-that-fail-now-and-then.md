@@ -33,3 +33,7 @@ It now syncs first, in the last 0.4 too. The cause was found by reading, and no 
 
 `UpgradeFrom05IT` once found an update missing after a salvage. The test builds its log from a copy of the last entry that holds the update's name.
 The kept log showed that this was the feed's message to the neighbour, which had been written just before the kill. So the salvaged log never had the update. The test now copies the first such entry.
+
+## An order in the middle of the switch
+
+On busy cores, `StoredBackupIT` once had its `upgrade` refused a connection. The island of 0.5 had begun to switch by itself, and was restarting. The test now repeats that order until it is taken. No independent check has read this change.

@@ -11,3 +11,7 @@ Script: `checks/mended/deaf_leader_waits_out_its_pause.py`. Found by the indepen
 **Tests.** `OneMachineTest.aLeaderThatGoesDeafOnABusyLinkWaitsOutNoPause`.
 
 **Cost, and what was rejected.** The lead moves a little over a minute after the cut. Probes take up to 45 s to try three gateways, so a much shorter wait would call a sound leader deaf.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script on real processes. The lead went round during the neighbour's outage, moved again after the cut, and the update arrived.

@@ -11,3 +11,7 @@ Found by the independent check of the fixes for memory. The script is `long_plan
 **Cost.** A large body is scanned twice.
 
 **Test.** `SmallMachineIT.aSmallAuthorityTakesTheLongestPlan`.
+
+## What an independent check then tried
+
+An independent check gave an authority of 256 MiB plans of 36,000 and then 60,000 contacts, and both came into force. One of 99,000 got 413 twice, and the gateway went on answering.

@@ -13,3 +13,7 @@ Found by the independent check of the fixes for memory. The script is `new_ttl_o
 **Cost.** A replacement holds both versions, so it needs more heap than an addition.
 
 **Test.** `SmallMachineIT.aNameThatFitsCanBeReplacedWhole`.
+
+## What an independent check then tried
+
+An independent check ran the script, which passed, and a site of 256 MiB also took a new TTL for 5 MB. New records in place of the old ended that site with OutOfMemoryError at 4.5 and 5 MB, and again at both further starts (`replacing_large_name_kills_small_subscriber`); at 3.5 MB it died once and started again. At 4.5 MB the build before the fix refused the transaction and lived, while 0.5.0 died too. Three replacements each of 2 MB, of 2.8 MB and of 60,000 short records were applied.

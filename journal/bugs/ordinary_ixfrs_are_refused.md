@@ -11,3 +11,7 @@ Found by the independent check of the fixes for memory. The script is `ordinary_
 **Cost.** Secondaries that read slowly can delay the others.
 
 **Test.** `TransferRoomTest.ordinaryPiecesWaitForRoom`.
+
+## What an independent check then tried
+
+An independent check ran the script, and all 64 transfers were served. With 56 secondaries reading at 2 kB/s, the transfer of a tiny zone waited, and was then served. In one run each on busy cores that took 13 s, where 0.5.0 served it at once.

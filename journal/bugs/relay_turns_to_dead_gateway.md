@@ -11,3 +11,7 @@ Script: `checks/mended/relay_turns_to_dead_gateway.py`. Found by the independent
 **Tests.** `OneMachineTest.oneDeadGatewayDelaysNothingThatARelayPassesOn`, `UdpConvergenceLayerTest.aCopyGoesToAnotherAddressThanTheChosenOne`.
 
 **Cost, and what was rejected.** Relayed data gets half the rate and half the cap of a one-way hop to several listed addresses. A hop to a station pays nothing. Undoing the earlier fix was rejected, since a dead first gateway then stops everything until it returns.
+
+## What an independent check then tried
+
+An independent check sent 500 kB through a relay to three live gateways, and then killed and restarted the first and the second in turn. Every update arrived without a stall, and all three gateways ended with the origin's 6,600 added records. The hop carried about twice the bytes, as the manual says.

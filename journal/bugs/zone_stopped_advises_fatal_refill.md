@@ -11,3 +11,7 @@ Found by reading the fixes for memory. The script `first_copy_of_large_name_kill
 **Cost.** None. The copy itself is still not bounded, so the script still fails.
 
 **Test.** `SmallMachineIT.aSubscriberStopsTheZoneOfTooLargeANameUntilItHasTheMemory`.
+
+## What an independent check then tried
+
+An independent check read the change and its test, and found no fault. It did not read the alarm on a running gateway.
