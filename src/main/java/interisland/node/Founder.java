@@ -59,6 +59,7 @@ public final class Founder {
    * @param saidNew whether the operator has said that the island is new, in place of its mark
    */
   public static long form(NodeConfig config, OptionalLong epoch, int leap, boolean saidNew) {
+    long awaitsAllUntil = FoundingNote.awaitsAllUntil(config, epoch);
     Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
     try (RocksDisk disk = disk(config)) {
       List<String> noted = FoundingNote.read(config);
@@ -82,7 +83,7 @@ public final class Founder {
         FoundingNote.write(config, disk, genesis.epoch());
       }
       genesis.found(disk, Curves.REAL, List.of());
-      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()));
+      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), awaitsAllUntil);
       NewSiteMark.useUp(config);
       SettingsFile.formed(config);
     }
@@ -118,7 +119,7 @@ public final class Founder {
                   } else {
                     Founding.foundLike(disk, first);
                   }
-                  Founding.assign(disk, config.gateway().orElseThrow().member(config.node()));
+                  Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), 0);
                 }
                 SettingsFile.formed(config);
               }

@@ -219,6 +219,10 @@ public enum AlarmKind {
       "A gateway's folder is empty, damaged or old",
       "It mends itself if a majority is running. Otherwise `vouch` for a folder that was"
           + " only moved, `salvage` a damaged one, or `restore` a backup"),
+  FIRST_START(
+      "A gateway that has just been formed or restored has not heard every member",
+      "Start the members that it names, or [begin without"
+          + " them](../guide/deployment.md#5-start-on-every-machine)"),
   UPGRADE_HELD(
       "A gateway has had a new package for ten minutes, and still runs the earlier version",
       "[Install the package](../guide/deployment.md#upgrading) on the members that it names,"

@@ -32,6 +32,7 @@ public final class LogStore implements AutoCloseable {
   private static final int RUN = 'r';
   private static final byte[] APPLIED = {'a'};
   private static final byte[] BASE = {'b'};
+  private static final byte[] AWAITS_ALL = {'f'};
   private static final byte[] SHOWABLE = {'g'};
   private static final byte[] HORIZON = {'h'};
   private static final byte[] SELF = {'i'};
@@ -390,6 +391,16 @@ public final class LogStore implements AutoCloseable {
 
   public void setVouched(boolean vouched) {
     promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
+  }
+
+  /** The mission time until which this node votes only after hearing every member, or 0. */
+  public long awaitsAllUntil() {
+    byte[] value = store.get(AWAITS_ALL);
+    return value == null ? 0 : new ByteReader(value).u64();
+  }
+
+  public void awaitAllUntil(long missionTime) {
+    promise(AWAITS_ALL, new ByteWriter().u64(missionTime));
   }
 
   public Stamp stamp() {

@@ -141,6 +141,7 @@ public final class Founding {
                         : "is the folder of another member than " + member.name()));
       }
       log.setVouched(true);
+      log.awaitAllUntil(0);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));
       disk.sync(disk.root());
@@ -155,11 +156,14 @@ public final class Founding {
   /**
    * Records which member owns a new folder. It stays that member at any address, and no other
    * starts on a copy of it.
+   *
+   * @param awaitsAllUntil the mission time up to which its {@link FirstStart} may last, or 0
    */
-  public static void assign(Disk disk, Member member) {
+  public static void assign(Disk disk, Member member, long awaitsAllUntil) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = data.open(data.newestCheckpoint()).log()) {
       log.setOwner(member.name());
+      log.awaitAllUntil(awaitsAllUntil);
       log.sync();
     }
     Enrolment.record(disk, member);

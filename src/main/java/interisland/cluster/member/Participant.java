@@ -134,6 +134,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** The peers' objections to a folder that was vouched for. Null once the node has a leader. */
   private @Nullable Objections objections;
 
+  private @Nullable FirstStart firstStart;
   private boolean closed;
   private boolean checkpointFails;
 
@@ -405,6 +406,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   @Override
+  public boolean mayElect() {
+    return requireNonNull(firstStart).isOver();
+  }
+
+  @Override
   public void stepped() {
     RaftDriver driver = requireNonNull(raft);
     appliedByMajority = driver.appliedByMajority();
@@ -417,10 +423,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       if (leader != null) {
         metLeader = true;
         LOG.info("{} leads in term {}", leader.name(), term);
-        if (objections != null) {
-          objections = null;
-          environment.raft().execute(() -> guarded(this::endVouching));
-        }
+        objections = null;
+        LogStore accepted = log;
+        environment.raft().execute(() -> guarded(() -> endWaits(accepted)));
         environment.state().execute(proposer::resend);
         floors.ask(driver);
         applier.onReturn(Return::askAgain);
@@ -429,9 +434,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  private void endVouching() {
-    if (log != null && objections == null) {
-      log.setVouched(false);
+  /** A folder that has had a leader is like any other. */
+  private void endWaits(@Nullable LogStore accepted) {
+    if (log != null && log.equals(accepted)) {
+      requireNonNull(firstStart).end();
+      if (log.isVouched()) {
+        log.setVouched(false);
+      }
     }
   }
 
@@ -610,6 +619,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       objections.look(environment.raft().nanos());
     }
     if (raft != null) {
+      requireNonNull(firstStart).tick();
       floors.ask(raft);
       if (applier.isReturning()) {
         // Until it has caught up it does none of a leader's work, such as running the link.
@@ -735,6 +745,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
     objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
+    firstStart = new FirstStart(self, environment, peers, opened);
     startRaft();
   }
 
@@ -751,6 +762,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     leadsFrom = Long.MAX_VALUE;
     leader = null;
     objections = null;
+    NodeAlarm.FIRST_START.clear(alarms, self);
     if (raft != null) {
       raft.stop();
       raft = null;

@@ -43,6 +43,9 @@ public final class Peers {
     /** Whether its last greeting named a folder. */
     boolean hasFolder;
 
+    /** Whether its last message came from another cluster. */
+    boolean foreign;
+
     /** Whether its last message showed that it runs a later version than 0.5. */
     boolean listsRuns;
 
@@ -112,6 +115,17 @@ public final class Peers {
     return voters.stream()
         .filter(voter -> !voter.equals(self))
         .allMatch(voter -> knows(voter, incarnation));
+  }
+
+  /** Whether a peer has accepted this node's folder, or has nothing of this cluster to remember. */
+  public boolean knowsNoOtherFolder(Member member) {
+    Peer peer = known.get(member);
+    Hello hello = current(member);
+    return knows(member, incarnation)
+        || (peer != null && peer.foreign)
+        || (hello != null
+            && hello.condition() == Condition.RECOVERING
+            && hello.yours().equals(Incarnation.NONE));
   }
 
   /** Whether a majority of the voters, without this node, durably know it as this folder. */
@@ -214,7 +228,8 @@ public final class Peers {
     if (isNew) {
       peer.heardNanos = environment.raft().nanos();
     }
-    if (cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster) {
+    peer.foreign = cluster != 0 && envelope.cluster() != 0 && envelope.cluster() != cluster;
+    if (peer.foreign) {
       peer.hello = null;
       environment
           .alarms()

@@ -60,6 +60,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
     /** Whether this node's vote and log may count yet, in a peer's election or in its own. */
     boolean mayCountFor(Member peer);
 
+    /** Whether this node may help to elect a leader. If not, it may still follow one. */
+    boolean mayElect();
+
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
 
@@ -254,6 +257,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
       stop();
       owner.forgot();
     } else if ((isPreVote(message) || owner.mayCountFor(sender))
+        && (message instanceof AppendEntriesRequest || owner.mayElect())
         && elections.admits(sender, message)) {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -186,8 +187,11 @@ public final class StoppedNode implements AutoCloseable {
     long later = Math.max(epoch, choices.afterEpoch() + step);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
+    long awaitsAllUntil =
+        FoundingNote.awaitsAllUntil(
+            config, choices.epoch() == null ? OptionalLong.empty() : OptionalLong.of(epoch));
     Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL, replaced);
-    Founding.assign(disk, self());
+    Founding.assign(disk, self(), awaitsAllUntil);
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);
     return new Renewal(later, outcome);

@@ -202,7 +202,7 @@ class ReplacementTest {
     Member moved = new Member(node.member.name(), "elsewhere:1");
     salvage(node.disk, founded);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(moved);
-    Founding.assign(node.disk, founded);
+    Founding.assign(node.disk, founded, 0);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(founded);
   }
 }

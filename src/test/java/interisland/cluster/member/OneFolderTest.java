@@ -2,7 +2,6 @@ package interisland.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.member.SimulatedIsland.Node;
@@ -120,13 +119,57 @@ class OneFolderTest {
   }
 
   @Test
-  @KnownBug("formed-again-beside-a-member-that-never-ran")
   void aMemberThatIsFormedAgainMakesNoMajorityWithOneThatNeverRan() {
     startWithoutA();
 
     formBAgainAfterAWrite();
     island.run(10_000);
-    assertThat(a.serves()).as("formed-again-beside-a-member-that-never-ran").isFalse();
+    assertThat(b.alarmKinds()).contains("first-start");
+    b.kill();
+    b.start();
+    assertWaitsFor(c);
+    assertThat(b.disk.root().resolve("set-aside")).exists();
+    assertThat(b.alarmKinds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"formed", "empty", "foreign", "vouched"})
+  void aFirstStartEndsWithTheLastMemberOrTheOperatorsWord(String how) {
+    island = new SimulatedIsland(1, 3);
+    kill(island.nodes.toArray(Node[]::new));
+    island.forgetHistory();
+    a = island.nodes.get(0);
+    b = island.nodes.get(1);
+    c = island.nodes.get(2);
+    a.restartOn(formed(a, "input", 0));
+    b.restartOn(formed(b, "input", Long.MAX_VALUE));
+    island.run(10_000);
+    assertThat(island.nodes).noneMatch(Node::serves);
+
+    switch (how) {
+      case "formed" -> c.restartOn(formed(c, "input", Long.MAX_VALUE));
+      case "empty" -> c.restartOn(new MemoryDisk());
+      case "foreign" -> c.restartOn(formed(c, "other input", 0));
+      default -> {
+        b.kill();
+        Founding.trust(b.disk, b.member);
+        b.start();
+      }
+    }
+    island.await("a start", () -> a.serves() && b.serves(), 10_000);
+    assertThat(b.alarmKinds()).doesNotContain("first-start");
+
+    kill(a, b, c);
+    a.start();
+    b.start();
+    island.assertConverges();
+  }
+
+  private MemoryDisk formed(Node node, String input, long awaitsAllUntil) {
+    MemoryDisk disk = new MemoryDisk();
+    Founding.found(disk, island.members(), ChainMachine.first(input));
+    Founding.assign(disk, node.member, awaitsAllUntil);
+    return disk;
   }
 
   private void start(int size) {
@@ -156,10 +199,8 @@ class OneFolderTest {
   private void formBAgainAfterAWrite() {
     island.assertConverges();
     kill(b, c);
-    MemoryDisk formed = new MemoryDisk();
-    Founding.found(formed, island.members(), ChainMachine.first("input"));
     island.forgetHistory();
-    b.restartOn(formed);
+    b.restartOn(formed(b, "input", Long.MAX_VALUE));
     a.start();
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.log.LogStore;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -39,6 +41,27 @@ class FoundingIT {
     }
     long old = epoch - Duration.ofDays(1).toMillis();
     assertThat(Shell.interisland("form", config(3), "--epoch", old).err()).contains("hours old");
+  }
+
+  @Test
+  void aMemberThatIsGivenAnEpochLaterAwaitsEveryOtherUntilItIsVouchedFor() throws Exception {
+    long minuteAgo = epoch - Duration.ofMinutes(1).toMillis();
+    Shell.interisland("form", config(2), "--epoch", minuteAgo).ok();
+    long ahead = epoch + Duration.ofMinutes(30).toMillis();
+    Shell.interisland("restore", backUp(epoch), config(3), "--epoch", ahead).ok();
+    assertThat(List.of(1, 2, 3))
+        .map(this::awaitsAllUntil)
+        .containsExactly(0L, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    Shell.interisland("vouch", config(2)).ok();
+    assertThat(awaitsAllUntil(2)).isZero();
+  }
+
+  private long awaitsAllUntil(int node) {
+    try (RocksDisk disk = new RocksDisk(data(node));
+        LogStore log = DataFolder.ofStopped(disk).open().log()) {
+      return log.awaitsAllUntil();
+    }
   }
 
   @Test
