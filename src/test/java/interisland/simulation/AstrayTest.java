@@ -96,6 +96,7 @@ class AstrayTest {
     if (fitsItsHead) {
       fitHeadToRecords(odd);
     }
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     List<Machine> up = List.of(odd, right);
     await(() -> up.stream().allMatch(node -> alarms(node).contains("members-differ")));
     world.run(2000);
@@ -123,6 +124,7 @@ class AstrayTest {
     world.run(5000);
     world.await(odd.gateway().cluster().pinCheckpoint()).close();
     changeRecord(odd);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     await(() -> alarms(odd).contains("members-differ"));
     world.await(odd.gateway().cluster().pinCheckpoint()).close();
     down.start();
@@ -262,6 +264,7 @@ class AstrayTest {
     if (inZones) {
       changeRecord(odd);
       fitHeadToRecords(odd);
+      world.await(odd.gateway().cluster().pinCheckpoint()).close();
     } else {
       state(odd).store().put(ROW, new byte[1]);
       world.await(odd.gateway().cluster().pinCheckpoint()).close();
@@ -339,6 +342,7 @@ class AstrayTest {
     Machine right = follower();
     changeRecord(odd);
     fitHeadToRecords(odd);
+    world.await(odd.gateway().cluster().pinCheckpoint()).close();
     world.run(2 * PATIENCE_MS);
     Machine added = site.addMachine();
     added.start();
@@ -515,11 +519,24 @@ class AstrayTest {
   }
 
   @Test
+  void aRecordThatIsWrongAlikeOnAllMembersIsWithheld() {
+    start(3);
+    nodes.forEach(node -> state(node).zones().put(EARTH, WRONG.owner(), List.of(WRONG)));
+    update(follower());
+    world.run(8 * PATIENCE_MS);
+    for (Machine node : nodes) {
+      assertThat(SideZones.lookUp(node, WRONG.owner()).records()).isEmpty();
+      assertThat(alarms(node)).containsExactly("zone-unsound");
+    }
+  }
+
+  @Test
   void zonesThatAllDifferAreLeftToTheOperator() {
     start(3);
     for (Machine node : nodes) {
       Rr own = new Rr(RIGHT.owner(), RIGHT.type(), nodes.indexOf(node), RIGHT.data());
       state(node).zones().put(EARTH, own.owner(), List.of(own));
+      world.await(node.gateway().cluster().pinCheckpoint()).close();
     }
     world.run(2 * PATIENCE_MS);
     assertThat(nodes).allMatch(node -> alarms(node).equals(List.of("members-differ")));
@@ -533,19 +550,95 @@ class AstrayTest {
   }
 
   @Test
-  @KnownBug("right-member-removed")
   void removingTheRightOneOfTwoShowsNoWrongRecord() {
+    assertThat(shownOnceTheRightOneIsRemoved(false)).containsExactly(RIGHT);
+  }
+
+  @Test
+  @KnownBug("right-member-removed")
+  void removingTheRightOneOfTwoShowsNoWrongRecordOfACheckpoint() {
+    assertThat(shownOnceTheRightOneIsRemoved(true))
+        .as("right-member-removed")
+        .doesNotContain(WRONG);
+  }
+
+  private List<Rr> shownOnceTheRightOneIsRemoved(boolean checkpointed) {
     start(2);
     Machine odd = follower();
     Machine right = third(odd, odd);
     changeRecord(odd);
     fitHeadToRecords(odd);
+    if (checkpointed) {
+      world.await(odd.gateway().cluster().pinCheckpoint()).close();
+    }
     world.run(2 * PATIENCE_MS);
 
     world.await(odd.gateway().cluster().remove(right.member.name()));
     right.kill();
     world.run(PATIENCE_MS);
-    assertThat(shown(odd)).as("right-member-removed").doesNotContain(WRONG);
+    return shown(odd);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void aMemberThatTheLogHasMendedNeverShowsItsWrongRecordAgain(int count, boolean leads) {
+    start(count);
+    Machine leader = site.leader().orElseThrow();
+    Machine odd = leads ? leader : follower();
+    if (count == 3) {
+      third(leader, follower()).kill();
+    }
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    await(() -> alarms(odd).contains("astray"));
+    for (int ms = 0; ms < 3000; ms++) {
+      world.run(1);
+      assertThat(shown(odd)).doesNotContain(WRONG);
+    }
+    assertThat(shown(odd)).containsExactly(RIGHT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void removingTheRightOneAtTheFirstAlarmShowsNoWrongRecord(boolean leads) {
+    start(2);
+    Machine odd = leads ? site.leader().orElseThrow() : follower();
+    Machine right = third(odd, odd);
+    changeRecord(odd);
+    fitHeadToRecords(odd);
+    await(() -> alarms(odd).contains("members-differ"));
+
+    var _ = odd.gateway().cluster().remove(right.member.name());
+    for (int ms = 0; ms < 5000; ms++) {
+      world.run(1);
+      assertThat(shown(odd)).doesNotContain(WRONG);
+    }
+    assertThat(shown(odd)).containsExactly(RIGHT);
+    odd.kill();
+    odd.start();
+    await(odd::serves);
+    assertThat(shown(odd)).containsExactly(RIGHT);
+  }
+
+  /** Both checkpoints have the fault, as a bug in writing them would leave it. */
+  @Test
+  void aMemberWhoseMemoryIsRightDoesNotGoBackToAWrongCheckpoint() {
+    start(2);
+    Machine odd = follower();
+    Machine right = third(odd, odd);
+    for (Machine node : nodes) {
+      state(node).zones().put(EARTH, WRONG.owner(), List.of(WRONG));
+      world.await(node.gateway().cluster().pinCheckpoint()).close();
+    }
+    state(right).zones().put(EARTH, RIGHT.owner(), List.of(RIGHT));
+    update(right);
+    world.run(3 * PATIENCE_MS);
+    assertThat(shown(odd)).isEmpty();
+    assertThat(shown(right)).containsExactly(RIGHT);
+
+    world.await(right.gateway().cluster().remove(odd.member.name()));
+    world.run(PATIENCE_MS);
+    assertThat(shown(right)).containsExactly(RIGHT);
   }
 
   private static void fitHeadToRecords(Machine node) {

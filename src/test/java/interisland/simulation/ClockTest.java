@@ -10,14 +10,18 @@ import interisland.base.health.Alarms;
 import interisland.cluster.state.Timekeeper;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.origin.update.Transaction;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
 import interisland.ticket.Question;
 import interisland.zone.lookup.Answer;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,6 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Record;
 import org.xbill.DNS.Type;
 
 /** Wrong clocks, on one gateway and on all, while they run and when they start. */
@@ -253,6 +260,36 @@ class ClockTest {
     set(world, List.of(wrong), 3 * World.DAY, true);
 
     assertThat(lookUp(wrong).stale()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aFastClockBesideOnePeerDatesNoCommandAndHoldsUpNoQuery(boolean powerCut) throws IOException {
+    World world = new World(byRelay(3, true), 1).start();
+    world.run(ALARM_MS);
+    List<Machine> all = leaderFirst(world, 3);
+    Machine wrong = all.getLast();
+    all.subList(powerCut ? 0 : 1, 3).forEach(Machine::kill);
+    wrong.clockErrorMs = 3 * World.DAY;
+    wrong.start();
+    if (powerCut) {
+      all.getFirst().start();
+    }
+    world.await(wrong.gateway().cluster().joined());
+    world.run(1500);
+
+    var soa = Record.newRecord(org.xbill.DNS.Name.fromString("earth."), Type.SOA, DClass.IN);
+    byte[] query = Message.newQuery(soa).toWire();
+    var reply = wrong.gateway().answerer().answer(query, InetAddress.getLoopbackAddress(), false);
+    assertThat(new Message(world.await(reply)).getRcode()).isEqualTo(Rcode.NOERROR);
+    var order = new FeedCommand.Hide(List.of(new ZonePattern(Name.of("x.tharsis."))));
+    var early = wrong.gateway().island().state().propose(order);
+    world.run(100);
+    assertThat(early).isCompletedExceptionally();
+
+    world.run(5000);
+    world.await(wrong.gateway().island().state().propose(order));
+    assertThat(wrong.gateway().island().state().time()).isLessThanOrEqualTo(world.now());
   }
 
   /** At its second start, its clock is what the island has on record for it. */

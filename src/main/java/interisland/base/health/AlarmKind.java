@@ -246,8 +246,8 @@ public enum AlarmKind {
       "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"
           + ". If the cause is the heap, give the gateways more memory instead: a full copy could end them"),
   ZONE_UNSOUND(
-      "A lone gateway's zone [does not fit its" + " digest](../design/cluster.md#comparing-states)",
-      "Restart the gateway, which rebuilds it from the disk. If the alarm stays, [replace"
+      "A zone [does not fit its digest](../design/cluster.md#comparing-states)",
+      "Restart each gateway, which rebuilds it from the disk. If the alarm stays, [replace"
           + " the zone](../guide/runbooks.md#replace-an-unsound-zone). Test the machine's memory");
 
   /** Remedies that several kinds have. */

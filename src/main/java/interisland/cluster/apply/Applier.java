@@ -190,7 +190,7 @@ public final class Applier {
   }
 
   /** From the raft loop: goes back to a checkpoint, and applies the log from there once more. */
-  public void reapply(PinnedCheckpoint pin) {
+  public void reapply(PinnedCheckpoint pin, Runnable first) {
     environment
         .state()
         .execute(
@@ -202,6 +202,7 @@ public final class Applier {
                     && returned
                     && !hasSwitched()
                     && source.equals(newestLog)) {
+                  first.run();
                   // A start must not redo the effects of the first time.
                   schedule.want(applied);
                   guarded(

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,6 +82,7 @@ public final class Comparer {
   private boolean confirmed;
 
   private long nextCheckNanos;
+  private final AtomicLong agreements = new AtomicLong();
 
   /** The digest for which the log was applied again in this dispute, if it was. */
   private volatile @Nullable Own doubted;
@@ -155,12 +157,28 @@ public final class Comparer {
     }
   }
 
-  /** This node is the only voter left, so no comparison will come that could end a dispute. */
-  public void leftAlone() {
-    own = null;
-    if (isDisputed()) {
-      endDispute();
+  /**
+   * This node is the only voter left, so no comparison will come that could end a dispute. The
+   * member that was removed may have been the right one, so the state is made again.
+   *
+   * @return an entry that gives the new state a view, if there was a dispute
+   */
+  public Operation.@Nullable Compare leftAlone() {
+    if (!dissent.seen().isEmpty()) {
+      applyAgain();
     }
+    own = null;
+    if (!isDisputed()) {
+      return null;
+    }
+    ignoredThrough = Math.max(ignoredThrough, comparisons.isEmpty() ? 0 : comparisons.lastKey());
+    endDispute();
+    return nextSlice;
+  }
+
+  /** In how many comparisons a majority has had this node's digest. Any thread may call. */
+  public long agreements() {
+    return agreements.get();
   }
 
   private boolean hasYielded(Member member) {
@@ -274,6 +292,7 @@ public final class Comparer {
         endDispute();
       }
       case AGREES -> {
+        agreements.addAndGet(late ? 1 : 0);
         if (comparison.confirms(self, own.at().voters())) {
           provenance.confirm(own.slice(), own.digest().next(), own.turns());
           confirmed = true;
@@ -298,7 +317,7 @@ public final class Comparer {
           boolean settles =
               finding == Comparison.Finding.DISPUTED && comparison.canBreakTie(own.at().voters());
           if (!settles && !comparison.differences().contains(StateDigest.MACHINE)) {
-            checkStore();
+            applyAgain();
           }
         }
       }
@@ -343,17 +362,30 @@ public final class Comparer {
                   nextCheckNanos = now + (now - start) * REST_PER_CHECK;
                   if (Boolean.FALSE.equals(sound) && position > ignoredThrough) {
                     goAstray("does not fit its zones' own hashes after log entry " + position);
+                  } else if (Boolean.TRUE.equals(sound)) {
+                    long waitMs = DISPUTE_MS + TimeUnit.NANOSECONDS.toMillis(now - start);
+                    environment.raft().schedule(waitMs, () -> applyZonesAgain(position));
                   }
                 },
                 environment.raft());
   }
 
   /**
-   * Makes the store again from the log. It has no hashes of its own, but a fault seldom strikes
+   * Zones are made again only once a peer has had time to fail its own check. Its fault may come
+   * from a checkpoint, and this node's checkpoint may have the same.
+   */
+  private void applyZonesAgain(long position) {
+    if (position > ignoredThrough && dissent.seen().contains(StateDigest.MACHINE)) {
+      applyAgain();
+    }
+  }
+
+  /**
+   * Makes the state again from the log. Hashes show only some faults, but a fault seldom strikes
    * twice in the same way.
    */
-  private void checkStore() {
-    if (doubted == null) {
+  private void applyAgain() {
+    if (doubted == null && own != null) {
       doubted = own;
       reapply.run();
     }

@@ -24,7 +24,7 @@ public enum NodeAlarm {
       "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),
   REAPPLIED(
       AlarmKind.ASTRAY,
-      "its store at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
+      "its state at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
   MEMBERS_DIFFER(
       AlarmKind.MEMBERS_DIFFER,
       "the members' states differ in %s, and no majority agrees. Nothing is answered from those parts meanwhile. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),

@@ -60,6 +60,11 @@ public interface ReplicatedLog {
     return false;
   }
 
+  /** How many slices of this node's state a majority has been found to share, since its start. */
+  default long agreements() {
+    return 0;
+  }
+
   /** Whether this node takes no part in the log until its disk works again. */
   default boolean isStopped() {
     return false;

@@ -254,6 +254,11 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
+  public long agreements() {
+    return started().agreements();
+  }
+
+  @Override
   public boolean diskNearlyFull() {
     Participant part = participant;
     return part != null && part.diskNearlyFull();

@@ -223,13 +223,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     return applier;
   }
 
-  /** Any thread may call this and the next seven. */
+  /** Any thread may call this and the next eight. */
   Condition condition() {
     return condition;
   }
 
   boolean diskNearlyFull() {
     return standing.diskNearlyFull();
+  }
+
+  long agreements() {
+    return comparer.agreements();
   }
 
   Dissent dissent() {
@@ -503,7 +507,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void reapply() {
-    var _ = checkpoints.pinAtLeast(0).thenAccept(applier::reapply);
+    Runnable first = dissent.coversZones() ? this::giveUpViews : () -> {};
+    var _ = checkpoints.pinAtLeast(0).thenAccept(pin -> applier.reapply(pin, first));
+  }
+
+  /** On the state loop. The fence keeps the views that it has, and takes none a second time. */
+  private void giveUpViews() {
+    wrongThrough = Math.max(wrongThrough, applier.applied());
+    environment.raft().execute(this::withhold);
   }
 
   /**
@@ -701,13 +712,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     if (raft == null || !leads()) {
       return;
     }
-    if (raft.voters().size() == 1) {
-      comparer.leftAlone();
-    } else {
-      Operation.Compare slice = comparer.due(applier.applied(), raft.last());
-      if (slice != null) {
-        raft.append(slice.encode());
-      }
+    Operation.Compare slice =
+        raft.voters().size() == 1
+            ? comparer.leftAlone()
+            : comparer.due(applier.applied(), raft.last());
+    if (slice != null) {
+      raft.append(slice.encode());
     }
   }
 

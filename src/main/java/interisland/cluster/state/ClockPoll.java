@@ -1,9 +1,9 @@
 package interisland.cluster.state;
 
 import interisland.base.time.AgreedTime;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lets a gateway that starts with its clock ahead find out whether the island was down. Its report
@@ -11,7 +11,7 @@ import java.util.Set;
  * tells it what is applied, and any thread may ask what is due.
  */
 final class ClockPoll {
-  private final Set<String> contradicting = new HashSet<>();
+  private final Set<String> contradicting = ConcurrentHashMap.newKeySet();
   private volatile boolean asked;
   private volatile boolean owesAnswer;
 
@@ -50,6 +50,10 @@ final class ClockPoll {
     } else if (asked && theirs.elapsed() >= agreed.elapsed() - theirs.tolerance()) {
       contradicting.add(theirs.node());
     }
+  }
+
+  boolean isContradicted() {
+    return !contradicting.isEmpty();
   }
 
   /** Whether a majority have answered, so that the rest cannot move the island's time up. */

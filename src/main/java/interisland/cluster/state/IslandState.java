@@ -163,14 +163,20 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   public <R> CompletableFuture<R> propose(Command<R> command) {
     timekeeper.reportIfDue();
     if (quarantine.holds(command.getClass())) {
-      return CompletableFuture.supplyAsync(
-          () -> {
-            throw new Refusal(
-                Refusal.Reason.UNAVAILABLE, "such a command has just failed; try again later");
-          },
-          loop());
+      return refuse("such a command has just failed; try again later");
+    }
+    if (!(command instanceof Timekeeper.ClockCommand) && timekeeper.isContradicted()) {
+      return refuse("this gateway has just started, and its clock is ahead of a peer's; try again");
     }
     return (CompletableFuture<R>) log.propose(encode(command));
+  }
+
+  private <R> CompletableFuture<R> refuse(String why) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          throw new Refusal(Refusal.Reason.UNAVAILABLE, why);
+        },
+        loop());
   }
 
   /** Applies a command before any log runs. */

@@ -110,6 +110,11 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return own != null && own.clock.isInDoubt();
   }
 
+  /** Whether a peer contradicts the time that this node would put on a command. */
+  boolean isContradicted() {
+    return poll.isContradicted() && isInDoubt();
+  }
+
   void start() {
     Own node = own;
     if (node != null) {

@@ -7,22 +7,29 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lone gateway has no peer to compare its state with, so it checks each whole zone's records
- * against the digest in the zone's head. A zone that fails is withheld until it passes again or is
- * replaced. The state loop owns it.
+ * No comparison finds a fault of a lone gateway, or one that a majority share. So the leader checks
+ * each whole zone's records against the digest in the zone's head. A zone that fails is withheld
+ * until it passes again or is replaced. The state loop owns it.
  */
 public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   private static final AlarmKind ALARM = AlarmKind.ZONE_UNSOUND;
   private static final long LEAST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** For an island of several, where comparisons find most faults. */
+  private static final long EXTRA_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** The pause, as a multiple of the time that a check took. */
   private static final int REST = 200;
@@ -32,7 +39,11 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
 
   private final StateContext replica;
   private final Supplier<View> view;
+  private final IntSupplier slices;
   private final Consumer<Name> released;
+
+  /** The zones that fail here, each with the count of agreements at which it was found to. */
+  private final Map<Name, Long> suspects = new HashMap<>();
 
   /** The zones that the alarm speaks of. */
   private List<Name> shown = List.of();
@@ -44,6 +55,7 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   public ZoneAudit(IslandState state, Consumer<Name> released) {
     replica = state;
     view = state::view;
+    slices = state::digestTurns;
     this.released = released;
   }
 
@@ -65,13 +77,14 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   @Override
   public void reload() {
     dueNanos = replica.loop().nanos();
+    suspects.clear();
     showAlarm(unsound(replica.zones().snapshot()));
   }
 
   @Override
   public void lead() {
     long start = replica.loop().nanos();
-    if (busy || start - dueNanos < 0) {
+    if (busy || start - dueNanos < (replica.isAlone() ? 0 : EXTRA_PAUSE_NANOS)) {
       return;
     }
     busy = true;
@@ -91,12 +104,9 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
                 replica.loop());
   }
 
-  /** An island that has grown since still looks at the zones that had failed. */
   private static Finding check(View view) {
-    boolean alone = view.voters().size() == 1;
     List<Zone> changed =
         view.zones().all().stream()
-            .filter(zone -> zone.info().unsound() || (alone && zone.whole()))
             .filter(zone -> zone.info().unsound() == (!zone.whole() || fits(zone)))
             .toList();
     return new Finding(
@@ -105,9 +115,18 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   }
 
   private CompletableFuture<Boolean> report(Finding finding) {
-    return finding.failing.isEmpty() && finding.passing.isEmpty()
+    suspects.keySet().retainAll(Set.copyOf(finding.failing));
+    List<Name> failing = finding.failing.stream().filter(this::isShared).toList();
+    return failing.isEmpty() && finding.passing.isEmpty()
         ? CompletableFuture.completedFuture(false)
-        : replica.propose(finding);
+        : replica.propose(new Finding(failing, finding.passing));
+  }
+
+  /** A fault of this member alone is left to the comparisons, so that the others go on serving. */
+  private boolean isShared(Name failing) {
+    long agreements = replica.log().agreements();
+    long since = suspects.computeIfAbsent(failing, _ -> agreements);
+    return replica.isAlone() || agreements - since > slices.getAsInt();
   }
 
   @Override
@@ -157,7 +176,7 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
               ALARM,
               replica.island(),
               ("the records of %d zone(s), among them %s, do not fit their digest, so their names miss."
-                      + " Restart the gateway, which rebuilds them from its disk. If that does not help, replace each zone:"
+                      + " Restart each gateway, which rebuilds them from its disk. If that does not help, replace each zone:"
                       + " `refill` a replica; `primary remove --drop` and `primary add` a followed zone;"
                       + " for another, first get a right file, as by `zone export` at an island that holds it whole,"
                       + " then `zone remove` and `zone add`. Test the machine's memory")
