@@ -3,6 +3,7 @@ package interisland.cluster.fence;
 import interisland.base.udp.DatagramBatch;
 import interisland.base.udp.ThreadPriority;
 import interisland.base.udp.UdpSocket;
+import interisland.cluster.peer.PeerAddresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;

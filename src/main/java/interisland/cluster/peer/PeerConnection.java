@@ -5,7 +5,6 @@ import interisland.base.health.Alarms;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -47,6 +46,7 @@ final class PeerConnection {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-out").daemon().factory());
 
   private final String address;
+  private final PeerAddresses addresses;
   private final long beganNanos = System.nanoTime();
   private volatile boolean ended;
 
@@ -58,12 +58,14 @@ final class PeerConnection {
   private boolean used;
   private boolean closed;
 
-  private PeerConnection(String address) {
+  private PeerConnection(String address, PeerAddresses addresses) {
+    this.addresses = addresses;
     this.address = address;
   }
 
-  static PeerConnection start(String address, SSLContext tls, Alarms alarms) {
-    PeerConnection outbound = new PeerConnection(address);
+  static PeerConnection start(
+      String address, PeerAddresses addresses, SSLContext tls, Alarms alarms) {
+    PeerConnection outbound = new PeerConnection(address, addresses);
     THREADS.execute(() -> outbound.run(tls, alarms));
     return outbound;
   }
@@ -160,8 +162,7 @@ final class PeerConnection {
   }
 
   private SocketChannel connect() throws IOException {
-    URI where = URI.create("//" + address);
-    InetSocketAddress peer = new InetSocketAddress(where.getHost(), where.getPort());
+    InetSocketAddress peer = addresses.await(address);
     SocketChannel channel = SocketChannel.open();
     try {
       channel.socket().connect(peer, CONNECT_MS);

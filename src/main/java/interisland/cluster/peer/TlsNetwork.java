@@ -46,6 +46,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TlsNetwork.class);
 
   private final Alarms alarms;
+  private final PeerAddresses addresses;
   private final ServerSocket listener;
   private final Map<String, PeerConnection> outbound = new ConcurrentHashMap<>();
 
@@ -61,6 +62,13 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   /** Binds the peer port at once. */
   public TlsNetwork(InetSocketAddress listen, PeerCredentials credentials, Alarms alarms)
       throws IOException {
+    this(listen, credentials, alarms, new PeerAddresses());
+  }
+
+  TlsNetwork(
+      InetSocketAddress listen, PeerCredentials credentials, Alarms alarms, PeerAddresses addresses)
+      throws IOException {
+    this.addresses = addresses;
     this.tls = credentials.context();
     this.credentials = credentials;
     this.alarms = alarms;
@@ -118,7 +126,9 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
         .compute(
             lane,
             (_, known) ->
-                known == null || known.ended() ? PeerConnection.start(address, tls, alarms) : known)
+                known == null || known.ended()
+                    ? PeerConnection.start(address, addresses, tls, alarms)
+                    : known)
         .offer(message);
   }
 

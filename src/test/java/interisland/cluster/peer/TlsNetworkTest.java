@@ -55,6 +55,29 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aSilentResolverHoldsUpNoConnectionToAPeerThatWasFoundBefore() throws Exception {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    Semaphore answering = new Semaphore(1);
+    var addresses =
+        new PeerAddresses(
+            (_, port) -> {
+              answering.acquireUninterruptibly();
+              answering.release();
+              return new InetSocketAddress(host, port);
+            });
+    TlsNetwork sender = new TlsNetwork(new InetSocketAddress(host, 0), OURS, alarms, addresses);
+    opened.add(sender);
+    String peer = "localhost:" + open(OURS).port();
+    sender.send(peer, new byte[1]);
+    assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(1);
+
+    answering.acquire();
+    opened.add(answering::release);
+    sender.sendApart(peer, new byte[2]);
+    assertThat(received.poll(20, TimeUnit.SECONDS)).hasSize(2);
+  }
+
+  @Test
   void aStrangersConnectionsDoNotEndTheHandshakeOfAnotherAddress() throws Exception {
     InetAddress host = InetAddress.getLoopbackAddress();
     int port = open(OURS).port();

@@ -1,4 +1,4 @@
-package interisland.cluster.fence;
+package interisland.cluster.peer;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -8,16 +8,47 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves members' addresses without ever blocking the caller. Any thread may call. */
-final class PeerAddresses {
+/** Resolves members' addresses in the background. Any thread may call. */
+public final class PeerAddresses {
   private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Entry(@Nullable InetSocketAddress address, long refreshAt) {}
 
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
 
+  private final Resolver resolver;
+
+  /** Looks a host name up, which may take long. A failure gives an unresolved address. */
+  @FunctionalInterface
+  interface Resolver {
+    InetSocketAddress lookUp(String host, int port);
+  }
+
+  public PeerAddresses() {
+    this(InetSocketAddress::new);
+  }
+
+  PeerAddresses(Resolver resolver) {
+    this.resolver = resolver;
+  }
+
+  /** As {@link #resolve}, but it waits for a name that has never resolved. */
+  InetSocketAddress await(String text) {
+    InetSocketAddress known = resolve(text);
+    return known != null ? known : lookUp(text);
+  }
+
+  private InetSocketAddress lookUp(String text) {
+    URI uri = URI.create("//" + text);
+    InetSocketAddress found = resolver.lookUp(uri.getHost(), uri.getPort());
+    if (!found.isUnresolved()) {
+      entries.put(text, new Entry(found, System.nanoTime() + REFRESH_NANOS));
+    }
+    return found;
+  }
+
   /** Null while a host name has not resolved yet. The last good address outlives a failure. */
-  @Nullable InetSocketAddress resolve(String text) {
+  public @Nullable InetSocketAddress resolve(String text) {
     Entry entry = entries.get(text);
     long now = System.nanoTime();
     if (entry != null && now - entry.refreshAt() < 0) {
@@ -31,13 +62,7 @@ final class PeerAddresses {
     } catch (IllegalArgumentException notLiteral) {
       InetSocketAddress last = entry == null ? null : entry.address();
       entries.put(text, new Entry(last, now + REFRESH_NANOS));
-      Thread.startVirtualThread(
-          () -> {
-            var found = new InetSocketAddress(uri.getHost(), uri.getPort());
-            if (!found.isUnresolved()) {
-              entries.put(text, new Entry(found, System.nanoTime() + REFRESH_NANOS));
-            }
-          });
+      Thread.startVirtualThread(() -> lookUp(text));
       return last;
     }
   }
