@@ -168,6 +168,11 @@ public final class Fence implements Views {
     loop.execute(() -> List.of(reads, voterReads).forEach(Reads::step));
   }
 
+  /** Whether the node has been told to {@link #count} or {@link #join}. */
+  public boolean hasEntered() {
+    return register.hasEntered();
+  }
+
   private synchronized void enter(String history, Runnable step) {
     founding = history;
     useSecret(secret);

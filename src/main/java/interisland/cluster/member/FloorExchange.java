@@ -48,7 +48,7 @@ final class FloorExchange {
     if (given == null
         && raft.leader() != null
         && raft.voters().contains(self)
-        && !proposer.joined().isDone()) {
+        && (!proposer.joined().isDone() || readers.lacksFloor())) {
       raft.voters().stream()
           .filter(voter -> !voter.equals(self))
           .forEach(voter -> peers.send(voter, new WantFloor(nonce)));

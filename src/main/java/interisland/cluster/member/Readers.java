@@ -39,6 +39,13 @@ public interface Readers {
     return true;
   }
 
+  /**
+   * On the raft loop: whether the fence has no floor yet. It may lack one after the log is joined.
+   */
+  default boolean lacksFloor() {
+    return false;
+  }
+
   /** On the raft loop, as the state loop is busy: a peer has given this node its first floor. */
   default void takeFloor(Floor floor) {}
 

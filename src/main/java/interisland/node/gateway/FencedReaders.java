@@ -37,6 +37,11 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   }
 
   @Override
+  public boolean lacksFloor() {
+    return !fence.hasEntered();
+  }
+
+  @Override
   public void takeFloor(Floor floor) {
     fence.count(founding(floor.epoch()), floor);
   }
