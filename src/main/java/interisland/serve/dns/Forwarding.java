@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -65,16 +64,16 @@ final class Forwarding {
   }
 
   /**
-   * Wraps a query that came as a datagram. The replies of one turn leave together, and each gives
-   * back a permit.
+   * Wraps a query that came as a datagram. The replies of one turn leave together, and each runs
+   * {@code back}.
    */
-  PassedQuery wrap(byte[] message, ReturnAddress from, UdpSocket outlet, Semaphore permits) {
+  PassedQuery wrap(byte[] message, ReturnAddress from, UdpSocket outlet, Runnable back) {
     return wrap(
         message,
         from.remote().getAddress(),
         false,
         reply -> {
-          permits.release();
+          back.run();
           if (outlet.queue(from, reply.length == 0 ? refusal(message) : reply)) {
             loop.execute(outlet::flush);
           }

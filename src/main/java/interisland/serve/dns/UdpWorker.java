@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,6 @@ final class UdpWorker {
   /** While this many wait for a nearby peer, queries stay in the socket, which drops the excess. */
   static final int MAX_WAITING_BATCHES = 6;
 
-  /** Lookups with the answerer while the node is behind. More are refused. */
-  static final int MAX_HANDED_OVER = 512;
-
   private static final int FLOOR_SLOTS = 64;
 
   private static final int MAX_FLOOR_BYTES = 128;
@@ -62,7 +58,7 @@ final class UdpWorker {
   private final PendingBatches<Taken> lobby;
   private final Rounds rounds;
   private final QueryProcessor respondent;
-  private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
+  private final PassingRoom room = new PassingRoom();
 
   /** A stack, so that a lightly loaded worker keeps to the few batches that are in its cache. */
   private final Deque<DatagramBatch> spare = new ArrayDeque<>();
@@ -246,14 +242,17 @@ final class UdpWorker {
    * that is short of CPU is both behind and slow to pass queries on, so they are counted.
    */
   private int handOver(DatagramBatch batch, int lookups) {
-    List<PassedQuery> passed = new ArrayList<>(lookups);
-    int left = lookups;
-    while (left > 0 && handedOver.tryAcquire()) {
-      int slot = slots[--left];
+    int left = lookups - room.take(lookups, !answerer.fence.mayAnswer());
+    long began = System.nanoTime();
+    Runnable back = () -> room.giveBack(System.nanoTime() - began);
+    List<PassedQuery> passed = new ArrayList<>(lookups - left);
+    for (int i = left; i < lookups; i++) {
       passed.add(
-          answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, handedOver));
+          answerer.forwarding.wrap(batch.copy(slots[i]), batch.envelope(slots[i]), socket, back));
     }
-    answerer.fence.pass(passed);
+    if (!passed.isEmpty()) {
+      answerer.fence.pass(passed);
+    }
     return left;
   }
 

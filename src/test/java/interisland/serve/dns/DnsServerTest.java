@@ -98,7 +98,7 @@ class DnsServerTest {
       SocketIsland.Node behind = island.nodes.getFirst();
       behind.loop.execute(resumed::join);
       try (DatagramSocket client = DnsClient.udp(behind.address())) {
-        for (int i = 0; i < 4 * UdpWorker.MAX_HANDED_OVER; i++) {
+        for (int i = 0; i < 4 * PassingRoom.MOST; i++) {
           DnsClient.send(client, SOA);
           Thread.sleep(i % 32 == 0 ? 1 : 0);
         }

@@ -1,0 +1,36 @@
+package interisland.serve.dns;
+
+/**
+ * How many of one worker's lookups may be on their way through a peer. Any thread may call.
+ *
+ * <p>A client asks another node after 20 ms, so a slower answer only doubles the peer's work. A
+ * node that is catching up therefore passes no more than come back sooner, and refuses the rest.
+ */
+final class PassingRoom {
+  static final int MOST = 512;
+  static final int LEAST = 32;
+  static final long PROMPT_NANOS = 20_000_000;
+
+  /** A few slow answers say nothing of the way, since a miss awaits its ticket. */
+  private static final int PROMPT_FOR_EACH_SLOW = 4;
+
+  private int outstanding;
+  private int window = 2 * LEAST;
+
+  /** Takes room for up to so many lookups, and returns for how many. */
+  synchronized int take(int wanted, boolean catchingUp) {
+    int taken = Math.clamp((catchingUp ? window : MOST) - outstanding, 0, wanted);
+    outstanding += taken;
+    return taken;
+  }
+
+  /** One lookup has come back, after so long. A window that is not in use does not grow. */
+  synchronized void giveBack(long nanos) {
+    if (nanos > PROMPT_NANOS) {
+      window = Math.max(LEAST, window - PROMPT_FOR_EACH_SLOW);
+    } else if (2 * nanos < PROMPT_NANOS && 2 * outstanding > window) {
+      window = Math.min(MOST, window + 1);
+    }
+    outstanding--;
+  }
+}

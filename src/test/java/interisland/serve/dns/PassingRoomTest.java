@@ -1,0 +1,46 @@
+package interisland.serve.dns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The way through a peer is a queue, in simulated milliseconds. */
+class PassingRoomTest {
+  private static final int MS = 1000;
+
+  private final PassingRoom room = new PassingRoom();
+
+  @Test
+  void aReturningNodeQueuesNoMoreThanComeBackInTimeEvenAfterACalm() {
+    assertThat(waitsMs(2, 3)).hasSize(2 * MS);
+    assertThat(waitsMs(7, 3)).hasSize(3 * MS).allMatch(ms -> ms <= 35);
+  }
+
+  @Test
+  void aQuickPeerSoonGetsAllOfALargeLoad() {
+    assertThat(waitsMs(400, 500)).hasSizeGreaterThan(398 * MS);
+  }
+
+  @Test
+  void aNodeThatIsOnlyBrieflyBehindPassesAWholeBurst() {
+    assertThat(room.take(2 * PassingRoom.MOST, false)).isEqualTo(PassingRoom.MOST);
+  }
+
+  private List<Integer> waitsMs(int offeredEachMs, int answeredEachMs) {
+    Deque<Integer> queue = new ArrayDeque<>();
+    List<Integer> waits = new ArrayList<>();
+    for (int now = 0; now < MS; now++) {
+      queue.addAll(Collections.nCopies(room.take(offeredEachMs, true), now));
+      for (int i = 0; i < answeredEachMs && !queue.isEmpty(); i++) {
+        waits.add(now + 1 - queue.remove());
+        room.giveBack(waits.getLast() * 1_000_000L);
+      }
+    }
+    return waits;
+  }
+}
