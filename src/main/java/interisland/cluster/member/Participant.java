@@ -400,6 +400,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   @Override
+  public boolean isReturning() {
+    return applier.isReturning();
+  }
+
+  @Override
   public boolean hasRoom(Member member) {
     return standing.hasRoom(member);
   }

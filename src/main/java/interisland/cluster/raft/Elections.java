@@ -2,6 +2,7 @@ package interisland.cluster.raft;
 
 import interisland.cluster.log.Member;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -10,6 +11,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteResponse;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,10 @@ final class Elections {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long FIRST_TURN_MS = 3;
   private static final long TURN_MS = 20;
+  private static final long LAST_TURNS_MS = 120;
+
+  /** How long a leader outlasts the silence of followers that could elect no other. */
+  private static final long STALL_MILLIS = 9000;
 
   /** A candidate that gives up before a slow voter has replied only makes that vote worthless. */
   private static final int CANDIDATES_PATIENCE = 3;
@@ -47,17 +53,20 @@ final class Elections {
   private final RaftState state;
   private final RaftClock clock;
   private final Timer timer;
+  private final BooleanSupplier returning;
   private final Member self;
   private @Nullable Member formerLeader;
   private int yieldedInTerm = -1;
   private long yieldsUntil;
+  private boolean standsLast;
   private long leaderHeardAt;
   private long lastAtBeat;
 
   /** Since when peers have refused this node's pre-votes for a leader that it does not hear. */
   private long outheardSince = NEVER;
 
-  Elections(RaftNodeImpl node, RaftClock clock, Timer timer) {
+  Elections(RaftNodeImpl node, RaftClock clock, Timer timer, BooleanSupplier returning) {
+    this.returning = returning;
     this.node = node;
     this.state = node.state();
     this.clock = clock;
@@ -68,6 +77,7 @@ final class Elections {
   /**
    * If the peer is the leader, takes its heartbeats for overdue now. The voters stand in turn, so
    * that they do not split the vote. Those who still hear the leader refuse, as in any pre-vote.
+   * One that is returning stands last, since it would only hand over again.
    */
   void suspect(Member peer) {
     if (!leads(peer)) {
@@ -80,9 +90,14 @@ final class Elections {
             .filter(voter -> !voter.equals(peer))
             .toList()
             .indexOf(self);
+    if (returning.getAsBoolean()) {
+      // MicroRaft's own timer may start a pre-vote sooner.
+      standsLast = true;
+      timer.schedule(LAST_TURNS_MS, () -> standsLast = false);
+    }
     if (turn >= 0) {
       timer.schedule(
-          FIRST_TURN_MS + turn * TURN_MS,
+          FIRST_TURN_MS + turn * TURN_MS + (returning.getAsBoolean() ? LAST_TURNS_MS : 0),
           () -> {
             if (leads(peer) && node.isLeaderHeartbeatTimeoutElapsed()) {
               node.leader(null);
@@ -127,6 +142,28 @@ final class Elections {
       return clock.millis() - outheardSince >= OUTHEARD_MILLIS;
     }
     return false;
+  }
+
+  /** Whether a message must stay here, since it is not yet this node's turn to stand. */
+  boolean withholds(RaftMessage message) {
+    return standsLast && message instanceof PreVoteRequest;
+  }
+
+  /**
+   * Whether this node leads, and should go on though a majority may be silent. That is so if the
+   * followers that it has heard lately are too few to elect another.
+   */
+  boolean outlastsStall() {
+    LeaderState leading = state.leaderState();
+    if (leading == null) {
+      return false;
+    }
+    long lately =
+        state.remoteVotingMembers().stream()
+            .map(leading::getFollowerState)
+            .filter(follower -> clock.millis() - follower.responseTimestamp() < STALL_MILLIS)
+            .count();
+    return mayLead() && lately > 0 && lately == state.leaderElectionQuorumSize() - 1;
   }
 
   /**

@@ -54,6 +54,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
     long applied();
 
+    /** Whether the node has started, and has yet to catch up. */
+    boolean isReturning();
+
     /** Whether a member's disk has room for it to lead. */
     boolean hasRoom(Member member);
 
@@ -164,7 +167,11 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
                 .build();
     state = node.state();
     elections =
-        new Elections(node, clock, (delayMs, task) -> loop.schedule(delayMs, () -> step(task)));
+        new Elections(
+            node,
+            clock,
+            (delayMs, task) -> loop.schedule(delayMs, () -> step(task)),
+            owner::isReturning);
   }
 
   public void start() {
@@ -327,7 +334,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (RaftModels.isPhantom(target) || saysNothingNew(target, message)) {
+    if (RaftModels.isPhantom(target)
+        || elections.withholds(message)
+        || saysNothingNew(target, message)) {
       return;
     }
     elections.sent(RaftModels.member(target), message);
@@ -384,13 +393,23 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
           clock.realMillis(elections.untilBeat()) + random.nextLong(BEAT_JITTER_MS),
           () -> {
             countBackoff();
-            step(task);
+            step(() -> beat(task));
             tellUnheard();
           });
       return;
     }
     long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
     loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
+  }
+
+  /** MicroRaft's own task has a leader step down as soon as a majority is silent. */
+  private void beat(Runnable task) {
+    if (elections.outlastsStall()) {
+      node.broadcastAppendEntriesRequest();
+      schedule(task, 0, TimeUnit.SECONDS);
+    } else {
+      task.run();
+    }
   }
 
   /** Appends that go unanswered are timed by the heartbeat, as a timer would cost two wake-ups. */

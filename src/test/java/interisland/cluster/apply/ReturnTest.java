@@ -37,6 +37,26 @@ class ReturnTest {
     assertThat(follower.machine.work).isLessThan(FEW);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNodeThatIsStillReturningLeavesAnElectionToItsPeer(int which) {
+    island.assertConverges();
+    Node leader = island.leader();
+    Node returning = island.followers().get(which);
+    Node ready = island.followers().get(1 - which);
+    int term = leader.log.status().term();
+    returning.kill();
+    returning.start();
+    returning.state.pause();
+    island.run(1000);
+
+    leader.kill();
+    island.hangUp(leader, List.of(returning, ready));
+    island.run(1000);
+    assertThat(island.leader()).isEqualTo(ready);
+    assertThat(ready.log.status().term()).isEqualTo(term + 1);
+  }
+
   @Test
   void effectsComeWholeInManyAnswersOfFallingSize() {
     Node follower = miss();

@@ -304,7 +304,7 @@ public final class SimulatedIsland {
     }
   }
 
-  void hangUp(Node from, List<Node> to) {
+  public void hangUp(Node from, List<Node> to) {
     to.forEach(other -> network.hangUp(from.member.address(), other.member.address()));
   }
 

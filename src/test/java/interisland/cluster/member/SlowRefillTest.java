@@ -2,7 +2,6 @@ package interisland.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.log.ClusterStatus;
@@ -41,7 +40,6 @@ class SlowRefillTest {
   }
 
   @Test
-  @KnownBug("stalled-follower-costs-an-election")
   void stallsOfTheOneFollowerThatIsLeftCostNoElection() {
     island.assertConverges();
     island.followers().getFirst().kill();
@@ -51,9 +49,7 @@ class SlowRefillTest {
     assertThat(island.leader().log.status().term()).isEqualTo(term);
 
     stallFollower(600);
-    assertThat(island.leader().log.status().term())
-        .as("stalled-follower-costs-an-election")
-        .isEqualTo(term);
+    assertThat(island.leader().log.status().term()).isEqualTo(term);
   }
 
   private void stallFollower(int ms) {
