@@ -76,7 +76,7 @@ These arguments are about 0.6. They come from reading, and no independent check 
 
 ## A member that is formed again beside one that never ran
 
-B and C save an update before A has ever run. B is lost with its config, and is formed again within six hours, which the manual forbids. C is down. A and B then serve without the update.
+This was [later mended](bugs/formed-again-beside-a-member-that-never-ran.md). B and C save an update before A has ever run. B is lost with its config, and is formed again within six hours, which the manual forbids. C is down. A and B then serve without the update.
 
 **No fix keeps a first start by any majority.** In a second history B is formed only once, at the later time, and C has not started. A and B have the same files, clocks and messages in both. They must wait in the first, and N11 and A6 have them serve in the second.
 More generally, if two different pairs may begin, the member that they share can begin twice. Only the member that chose the epoch is safe to share, since forming it again makes another island.

@@ -19,7 +19,7 @@ KL3, with no script. It was a known issue of 0.5.0, and is mended in part.
 | The first election waits for every member. | An island could not begin with a machine missing. `formed_again_member_outvotes_saved_update` requires that it can. |
 | The first election needs the member that chose the epoch, which is never formed with `--epoch`. | That script begins without this very member. |
 
-Any rule that lets two different pairs begin fails when the member that they share is formed again in the same way. [Two rules were later tried](../limits-without-a-fix.md#a-member-that-is-formed-again-beside-one-that-never-ran).
+Any rule that lets two different pairs begin fails when the member that they share is formed again in the same way. [Two rules were later tried](../limits-without-a-fix.md#a-member-that-is-formed-again-beside-one-that-never-ran). [A third mended it](formed-again-beside-a-member-that-never-ran.md).
 
 ## What an independent check then tried
 
