@@ -93,7 +93,7 @@ final class Api {
         new UpdateRoutes(gateway.updater(), gateway.pauses()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
-        new ResumeRoutes(island, gateway.fence(), hidden),
+        new ResumeRoutes(island, gateway.fence(), hidden, gateway::recalled),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access),
         new NameRoutes(island, gateway.fence()),

@@ -32,6 +32,7 @@ import interisland.node.convert.ProgramQuestion;
 import interisland.node.convert.ProgramQuestion.Program;
 import interisland.node.gateway.Gateway;
 import interisland.node.recovery.FoundingNote;
+import interisland.node.recovery.RecollectionFile;
 import interisland.serve.dns.DnsServer;
 import interisland.serve.http.StatusRoutes;
 import java.io.IOException;
@@ -134,6 +135,7 @@ public final class GatewayProcess {
             .joined()
             .thenApplyAsync(_ -> gateway.island().state().epoch(), gateway.island().state().loop())
             .thenAcceptAsync(epoch -> FoundingNote.running(config, epoch));
+    RecollectionFile.handTo(gateway, config.data());
     gateway.callOut(new SocketDialer(own.dns().getAddress()));
     wire.start(linkLoop, gateway.island().transport()::receive);
     tcp.start(config.tcp().listeners(), gateway.island().transport()::receive);

@@ -101,6 +101,8 @@ final class Check {
   /** The addresses that have what this check is to take. */
   private Server primary;
 
+  private Shift shift;
+
   Check(
       StateContext replica,
       Upstream upstream,
@@ -121,6 +123,7 @@ final class Check {
     beganAt = replica.clock().now();
     advances = new Advances(source, beganAt);
     turn = rounds.nextTurn();
+    shift = source.catalog() ? Shift.NONE : upstream.zones.shift(apex);
   }
 
   /**
@@ -132,6 +135,16 @@ final class Check {
    */
   CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
     this.doubted = doubted;
+    return compare(held, audited)
+        .thenCompose(
+            confirmed ->
+                shift.isPassed()
+                    ? proposeInTurn(List.of(new UpstreamCommand.SetShift(source, false)))
+                        .thenApply(_ -> confirmed)
+                    : completedFuture(confirmed));
+  }
+
+  private CompletableFuture<Boolean> compare(@Nullable Rr held, boolean audited) {
     if (held == null) {
       return newestFirst(source)
           .thenCompose(
@@ -141,15 +154,15 @@ final class Check {
               });
     }
     return offers
-        .ask(source, held)
+        .ask(source, shift.toTheirs(held))
         .thenComposeAsync(
             offer -> {
               primary = offer.from();
-              this.doubted |= offer.doubtful();
-              Rr theirs = offer.soa();
+              doubted |= offer.doubtful();
+              Rr theirs = shift.toOurs(offer.soa());
               boolean same = isSame(Serials.of(theirs), Serials.of(held));
               boolean equal = same && Arrays.equals(theirs.data(), held.data());
-              if (this.doubted || (!equal && (same || source.catalog()))) {
+              if (doubted || (!equal && (same || source.catalog()))) {
                 return takeWhole();
               }
               Supplier<CompletableFuture<Boolean>> usual =
@@ -215,7 +228,7 @@ final class Check {
             steps -> {
               if (steps == Steps.FAILED && firstTry) {
                 return offers
-                    .ask(source, held)
+                    .ask(source, shift.toTheirs(held))
                     .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
               }
               return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
@@ -360,7 +373,7 @@ final class Check {
 
   /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */
   private CompletableFuture<Result> changesAfter(Rr held, @Nullable Goal goal) {
-    Message query = SoaQueries.ixfr(client, held);
+    Message query = SoaQueries.ixfr(client, shift.toTheirs(held));
     AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
     return failover
         .ask(
@@ -372,6 +385,7 @@ final class Check {
                       (_, failure) -> {
                         if (failure != null
                             && reader.isIncremental()
+                            && !(Failures.cause(failure) instanceof Behind)
                             && !isRefusal(failure, Refusal.Reason.INVALID)) {
                           stuck.set(new Stuck(failure));
                         }
@@ -387,7 +401,7 @@ final class Check {
 
   private TransferReader reader(Source zone, OptionalInt from) {
     heap.release();
-    return new TransferReader(zone.apex(), from, heap, replica.background());
+    return new TransferReader(zone.apex(), from, heap, replica.background()).shiftedBy(shift);
   }
 
   private CompletableFuture<Result> read(Server address, Message query, TransferReader reader) {
@@ -403,8 +417,11 @@ final class Check {
           .thenComposeAsync(
               members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
     }
+    if (upstream.zones.needsShift(theirs)) {
+      return beginShift();
+    }
     Zone ours = upstream.zones.get(apex);
-    String objection = ours == null ? upstream.zones.objection(theirs) : null;
+    String objection = upstream.zones.objection(theirs);
     if (objection != null) {
       throw new Behind(objection);
     }
@@ -424,6 +441,16 @@ final class Check {
                         && serial(theirs) != serial(requireNonNull(ours))
                     ? stage(ours, theirs, true)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> beginShift() {
+    return proposeInTurn(List.of(new UpstreamCommand.SetShift(source, true)))
+        .thenComposeAsync(
+            _ -> {
+              shift = upstream.zones.shift(apex);
+              return takeWhole();
+            },
+            replica.loop());
   }
 
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {

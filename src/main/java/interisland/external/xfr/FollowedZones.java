@@ -14,9 +14,11 @@ import interisland.dns.Serials;
 import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.PrimarySerials;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
+import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -27,6 +29,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ final class FollowedZones {
   private final StateContext replica;
   private final Ledger ledger;
   private final OwnSerials serials;
+  private final PrimarySerials primaries;
   private final LastUpdates lastUpdates;
   private final Consumer<Name> infoChanged;
 
@@ -73,6 +77,7 @@ final class FollowedZones {
     this.ledger = ledger;
     this.infoChanged = infoChanged;
     serials = new OwnSerials(replica, ledger);
+    primaries = new PrimarySerials(replica, ledger);
     lastUpdates = new LastUpdates(replica.store());
     unchecked = new MirroredTable<>(replica.store(), uncheckedPrefix, Name.class, Boolean.class);
     rewound = new MirroredTable<>(replica.store(), rewoundPrefix, Name.class, Boolean.class);
@@ -138,6 +143,7 @@ final class FollowedZones {
           || !Objects.equals(old.primary().key(), source.primary().key())
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
+        primaries.setShifted(source.apex(), false);
       }
       // Before `resume`, the order is taken to repeat a forgotten one, after which no ceiling bound
       // the zone.
@@ -186,21 +192,56 @@ final class FollowedZones {
       lastUpdates.reassess(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
+    primaries.setShifted(apex, false);
     settle(apex);
   }
 
-  /** Why a zone that is not here may not begin with this copy, or null if it may. */
+  /** Why a zone that is not shown may not begin with this copy, or null if it may. */
   @Nullable String objection(Zone copy) {
     Name apex = copy.apex();
     int serial = Serials.of(requireNonNull(copy.soa()));
-    int last = serials.lastSerial(apex).orElse(serial);
-    if (isRewound(apex)) {
+    Integer forgotten = primaries.shown(apex);
+    if (forgotten != null && !Serials.isAtLeast(serial, forgotten)) {
+      return RefreshFailure.older(serial, forgotten);
+    }
+    if (isRewound(apex) || get(apex) != null) {
       return null;
     }
+    int last = serials.lastSerial(apex).orElse(serial);
     if (!Serials.isAtLeast(serial, last)) {
       return RefreshFailure.older(serial, last);
     }
     return serials.differs(copy) ? RefreshFailure.DIFFERENT : null;
+  }
+
+  void hadFollowed(Name apex, int serial) {
+    Zone zone = replica.zones().snapshot().get(apex);
+    if (zone == null || zone.info().withheld()) {
+      primaries.noteShown(apex, serial);
+    }
+  }
+
+  /** A restored zone's shift cannot end yet, as the lost life may have shifted any serial. */
+  Shift shift(Name apex) {
+    Zone zone = get(apex);
+    return new Shift(
+        primaries.shift(apex),
+        zone == null || awaitsComparison(apex)
+            ? OptionalInt.empty()
+            : OptionalInt.of(Serials.of(requireNonNull(zone.soa()))));
+  }
+
+  boolean needsShift(Zone copy) {
+    return !Admission.isSigned(copy)
+        && primaries.needsShift(copy.apex(), Serials.of(requireNonNull(copy.soa())));
+  }
+
+  void setShifted(Name apex, boolean shifted) {
+    if (shifted) {
+      primaries.setShifted(apex, true);
+    } else {
+      primaries.takeAsTheyAre(apex);
+    }
   }
 
   void keep(UpstreamCommand.CopyPart part) {
@@ -339,6 +380,7 @@ final class FollowedZones {
   void takeAnySerial(Name apex) {
     unchecked.put(apex, true);
     rewound.put(apex, true);
+    primaries.takeAsTheyAre(apex);
   }
 
   /** Shows a zone that a restore withheld. Returns whether there was one. */

@@ -83,6 +83,7 @@ final class TransferReader {
   private boolean cutShort;
   private long keptBytes;
   private @Nullable Goal goal;
+  private Shift shift = Shift.NONE;
   private long gained;
   private boolean goalMet;
 
@@ -103,6 +104,12 @@ final class TransferReader {
    */
   TransferReader towards(@Nullable Goal end) {
     goal = end;
+    return this;
+  }
+
+  /** Call it before reading. */
+  TransferReader shiftedBy(Shift by) {
+    shift = by;
     return this;
   }
 
@@ -143,11 +150,12 @@ final class TransferReader {
     return requireNonNull(result);
   }
 
-  private void read(Rr record) {
-    boolean isSoa = record.type() == Type.SOA;
+  private void read(Rr theirs) {
+    boolean isSoa = theirs.type() == Type.SOA;
     if (isSoa) {
-      ZoneRules.checkSoa(apex, record);
+      ZoneRules.checkSoa(apex, theirs);
     }
+    Rr record = shift.toOurs(theirs);
     if (result != null) {
       throw unsound("records follow the closing SOA");
     } else if (opening == null) {

@@ -271,6 +271,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
       case UpstreamCommand.CheckAll _ -> allDue.run();
+      case UpstreamCommand.SetShift(Source source, boolean shifted) -> {
+        requireCurrent(source);
+        zones.setShifted(source.apex(), shifted);
+      }
+      case UpstreamCommand.HadFollowed had -> had.serials().forEach(zones::hadFollowed);
       case Install install -> install(install.source(), () -> zones.install(install));
       case UpstreamCommand.CopyPart part -> {
         requireCurrent(part.source());

@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,12 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
 
   /** Passes to the leader the NOTIFYs that a gateway took. */
   record Notified(List<Name> zones) implements UpstreamCommand {}
+
+  /** Begins a {@link Shift}, or ends one that the primary has passed. */
+  record SetShift(Source source, boolean shifted) implements UpstreamCommand {}
+
+  /** The serials that followed zones had in a data folder which a restore replaced. */
+  record HadFollowed(SortedMap<Name, Integer> serials) implements UpstreamCommand {}
 
   /** A zone's first copy, in the parts of {@link interisland.zone.delta.CopyCodec}. */
   record Install(Source source, List<byte[]> parts, long confirmedAt) implements UpstreamCommand {}

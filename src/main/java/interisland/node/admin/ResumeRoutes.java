@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shows what a restored island would serve and publish, and lets it. */
@@ -65,11 +67,18 @@ public final class ResumeRoutes implements RouteGroup {
   private final Island island;
   private final Orders orders;
   private final List<ZonePattern> configured;
+  private final Supplier<CompletableFuture<?>> recalled;
 
   /**
    * @param configured the patterns that this gateway's config hid when it started
+   * @param recalled ends once the island knows what this gateway's replaced folder knew
    */
-  public ResumeRoutes(Island island, Views views, List<ZonePattern> configured) {
+  public ResumeRoutes(
+      Island island,
+      Views views,
+      List<ZonePattern> configured,
+      Supplier<CompletableFuture<?>> recalled) {
+    this.recalled = recalled;
     this.configured = configured;
     this.island = island;
     orders = new Orders(island.state(), views);
@@ -83,6 +92,7 @@ public final class ResumeRoutes implements RouteGroup {
 
   private void show(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
+    var _ = Call.await(recalled.get());
     call.json(200, orders.read(this::waiting));
   }
 
@@ -93,6 +103,7 @@ public final class ResumeRoutes implements RouteGroup {
       throw new Refusal(
           Refusal.Reason.INVALID, "either name the suffixes to resume, or resume all of them");
     }
+    var _ = Call.await(recalled.get());
     // A gateway that has only just started may not have carried out its config yet.
     List<ZonePattern> lost =
         orders.read(() -> configured.stream().filter(island.feeds()::mayHaveLostHide).toList());
@@ -109,7 +120,7 @@ public final class ResumeRoutes implements RouteGroup {
             "waiting",
             orders.read(island.suffixes()::awaiting),
             "deferred",
-            orders.read(island.suffixes()::isResumeDeferred)));
+            !call.flag("no_wait") && orders.read(island.suffixes()::isResumeDeferred)));
   }
 
   private static List<Name> names(Call call, String parameter) {

@@ -80,6 +80,7 @@ public final class Gateway {
   private final Fence fence;
   private final FencedReaders readers;
   private final Island island;
+  private volatile CompletableFuture<?> recalled = CompletableFuture.completedFuture(true);
   private final Updater updater;
   private final Journal journal;
   private final TicketIssuer desk;
@@ -238,6 +239,20 @@ public final class Gateway {
 
   public Fence fence() {
     return fence;
+  }
+
+  /** Tells the island, once this gateway has joined it, what the folders of its last life knew. */
+  public CompletableFuture<?> recall(List<Recollection> folders) {
+    for (Recollection folder : folders) {
+      CompletableFuture<?> earlier = recalled;
+      recalled = cluster().joined().thenCompose(_ -> earlier).thenCompose(_ -> folder.tell(island));
+    }
+    return recalled();
+  }
+
+  /** Ends once the island has heard all of {@link #recall}. */
+  public CompletableFuture<?> recalled() {
+    return recalled.copy();
   }
 
   public Island island() {

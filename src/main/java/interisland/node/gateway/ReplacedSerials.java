@@ -2,8 +2,8 @@ package interisland.node.gateway;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.origin.serial.Descent;
 import interisland.origin.serial.Leaps;
-import interisland.origin.serial.SerialGuard;
 import interisland.zone.Zone;
 import java.util.Comparator;
 import java.util.List;
@@ -24,24 +24,19 @@ import java.util.stream.Stream;
 public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
   public static final ReplacedSerials NONE = new ReplacedSerials(List.of(), false);
 
-  /** The serials of one folder's own zones, and its {@link Leaps#round}. */
-  public record Folder(Map<Name, Integer> serials, long round) {
-    public static final Folder UNREAD = new Folder(Map.of(), 0);
-
+  /** The serials of one folder's own zones. */
+  public record Folder(Map<Name, Integer> serials, Descent descent) {
     public static Folder of(Restoration.Salvaged held) {
-      return new Folder(held.serials(), Objects.requireNonNullElse(held.round(), 0L));
+      return new Folder(
+          held.serials(), Objects.requireNonNullElse(held.descent(), Descent.UNKNOWN));
     }
   }
 
-  /** A serial for each numbered zone that its ceiling would not take past the folders. */
-  Map<Name, Integer> pass(String island, List<Zone> zones, Leaps leaps) {
+  /** A serial for each zone that its ceiling would not take past the folders. */
+  Map<Name, Integer> pass(List<Zone> zones, Leaps leaps) {
     Map<Name, Integer> needed = new TreeMap<>();
     for (Zone zone : zones) {
-      if (knownToAll || SerialGuard.isNumberedBy(island, zone)) {
-        furthest(zone, leaps)
-            .map(held -> leaps.goPast(zone, held))
-            .ifPresent(past -> needed.put(zone.apex(), past));
-      }
+      furthest(zone, leaps).ifPresent(held -> needed.put(zone.apex(), Leaps.past(held)));
     }
     if (needed.isEmpty() || knownToAll) {
       return needed;
@@ -64,7 +59,8 @@ public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
         .flatMap(
             folder ->
                 Stream.ofNullable(folder.serials().get(zone.apex()))
-                    .filter(held -> leaps.isBeyondCeiling(zone, held, folder.round())))
+                    .filter(held -> leaps.isLater(zone, held, folder.descent())))
+        .filter(held -> leaps.isBeyondCeiling(zone, held))
         .max(
             Comparator.comparingLong(
                 held -> Integer.toUnsignedLong(held - RestoredZones.serial(zone))));

@@ -13,6 +13,7 @@ import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
+import interisland.origin.serial.Descent;
 import interisland.origin.serial.Leaps;
 import interisland.zone.Zone;
 import java.nio.file.Path;
@@ -75,7 +76,8 @@ public record Restoration(
    * @param skipped the log entries that could not be applied
    * @param logDamaged whether the log may have ended early
    * @param lostHistory the zones whose history could not be read
-   * @param round see {@link Leaps#round}; null if an earlier program read the folder
+   * @param descent null if an earlier program read the folder
+   * @param recollection null likewise
    */
   public record Salvaged(
       Path checkpoint,
@@ -86,7 +88,8 @@ public record Restoration(
       List<Long> skipped,
       boolean logDamaged,
       List<Name> lostHistory,
-      @Nullable Long round) {}
+      @Nullable Descent descent,
+      @Nullable Recollection recollection) {}
 
   /** Makes a checkpoint for {@link #found} in the node's own folder, and changes nothing else. */
   public static Salvaged salvage(String island, Disk disk, Curves curves) {
@@ -118,7 +121,8 @@ public record Restoration(
         salvager.skipped,
         salvager.logDamaged,
         salvager.lostHistory,
-        salvager.round);
+        salvager.descent,
+        salvager.recollection);
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

@@ -28,17 +28,10 @@ import java.util.TreeSet;
 final class RestoredZones {
   private RestoredZones() {}
 
-  /** Refuses an operator's serial for a zone that the island does not number. */
+  /** Refuses an operator's serial for a zone that the island does not have. */
   static void check(IslandState state, Map<Name, Integer> chosen) {
     Set<Name> unknown = new TreeSet<>(chosen.keySet());
-    for (Zone zone : chosen.isEmpty() ? List.<Zone>of() : whole(state)) {
-      if (unknown.remove(zone.apex()) && !SerialGuard.isNumberedBy(state.island(), zone)) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
-                .formatted(zone.apex()));
-      }
-    }
+    whole(state).forEach(zone -> unknown.remove(zone.apex()));
     if (!unknown.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
@@ -62,12 +55,15 @@ final class RestoredZones {
             .filter(zone -> !made.suffixes().isOutdated(zone.apex()))
             .toList();
     Map<Name, Integer> stated = new HashMap<>(chosen);
-    stated.putAll(replaced.pass(state.island(), byCeiling, leaps));
+    stated.putAll(replaced.pass(byCeiling, leaps));
     List<Renewed> renewed =
         whole(state).stream()
             .map(
                 zone -> {
                   Integer given = stated.get(zone.apex());
+                  if (given != null) {
+                    leaps.choose(zone, given);
+                  }
                   // An outdated zone is never served, and must stay the version that a deed names.
                   boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
                   int next = frozen ? serial(zone) : leaps.renew(zone, given, now);

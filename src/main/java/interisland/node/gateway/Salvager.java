@@ -8,7 +8,7 @@ import interisland.cluster.member.Salvage;
 import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
-import interisland.origin.serial.Leaps;
+import interisland.origin.serial.Descent;
 import interisland.zone.ZoneTables;
 import interisland.zone.journal.HistoryRescue;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ final class Salvager implements Salvage.Owner {
   final List<Long> skipped = new ArrayList<>();
   List<Name> lostHistory = List.of();
   boolean logDamaged;
-  @Nullable Long round;
+  @Nullable Descent descent;
+  @Nullable Recollection recollection;
 
   private final String name;
   private final Disk disk;
@@ -65,7 +66,8 @@ final class Salvager implements Salvage.Owner {
   public void amend() {
     requireNonNull(island).tickets().salvage(disk);
     state().finishEntry();
-    round = Leaps.round(state()); // while the store is open
+    descent = Descent.of(state()); // while the store is open
+    recollection = Recollection.of(island);
   }
 
   @Override

@@ -153,9 +153,14 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     }
   }
 
-  /** Stores the founding's ceilings, which follow from the epoch until then. Before a restore. */
+  /**
+   * Stores what follows from the epoch until a restore ends it: the founding's ceilings, and the
+   * {@link Descent}.
+   */
   public void keep() {
-    IslandSerials.read(state).write(store);
+    IslandSerials island = IslandSerials.read(state);
+    island.earlierRounds = Descent.of(state).rounds();
+    island.write(store);
   }
 
   /** Whether a backup needs a {@link CeilingCommand.BackingUp} first. */

@@ -48,6 +48,9 @@ final class IslandSerials {
   /** The number of the last roll call. */
   long round;
 
+  /** By each epoch that was restored from, the last roll call that its backup had. */
+  SortedMap<Long, Long> earlierRounds = new TreeMap<>();
+
   /** The last roll call that each member has answered. */
   SortedMap<String, Long> present = new TreeMap<>();
 

@@ -124,6 +124,8 @@ public final class Leaps {
       } else {
         next = line.serial(target);
         record.line = line.countedFrom(target);
+        // The records are the backup's, so a primary at the folder's serial is one step on.
+        record.noteLeap(record.inFolder == null ? serial : record.inFolder - 1, next);
         record.hold = null;
       }
     }
@@ -132,36 +134,47 @@ public final class Leaps {
     return next;
   }
 
-  /** Rises each time that the island voids its earlier backups. */
-  public static long round(StateContext state) {
-    return IslandSerials.read(state).round;
+  /** Between the two steps: whether a folder's serial of an own zone came after the backup's. */
+  public boolean isLater(Zone zone, int known, Descent folder) {
+    Descent backup = new Descent(IslandSerials.read(state).earlierRounds);
+    return Serials.isAtLeast(known, serialOf(zone))
+        || folder.wentRound(known, backup, serialOf(zone));
   }
 
-  /**
-   * Between the two steps: whether a serial that an own zone had in some folder lies beyond its
-   * ceiling. One that looks older than the backup's may have gone half way round the circle. It is
-   * taken so only if that folder has voided the backup.
-   *
-   * @param round the folder's {@link #round}
-   */
-  public boolean isBeyondCeiling(Zone zone, int known, long round) {
-    Line line = requireNonNull(ApexSerials.read(store, zone.apex()).line);
-    return line.floor() - line.height(serialOf(zone)) <= Integer.MAX_VALUE // or renew refuses
-        && !Serials.isNewer(line.serial(line.floor()), known)
-        && (Serials.isAtLeast(known, serialOf(zone)) || round > round(state));
+  /** Between the two steps: whether a later serial shows that the zone's ceiling was not kept. */
+  public boolean isBeyondCeiling(Zone zone, int known) {
+    ApexSerials record = ApexSerials.read(store, zone.apex());
+    Line line = requireNonNull(record.line);
+    return !record.unbounded
+        && line.floor() - line.height(serialOf(zone)) <= Integer.MAX_VALUE // or renew refuses
+        && !Serials.isNewer(line.serial(line.floor()), known);
   }
 
-  /**
-   * Notes a serial that {@link #isBeyondCeiling}, and gives one well past it. Null for a followed
-   * zone, which then waits for its primary or its operator.
-   */
-  public @Nullable Integer goPast(Zone zone, int known) {
-    if (OwnSerials.isFollowed(zone)) {
-      serials.change(zone.apex(), record -> record.unbounded = true);
-      return null;
-    }
-    serials.change(zone.apex(), record -> record.inFolder = known);
+  /** The serial that takes a zone well past one that {@link #isBeyondCeiling}. */
+  public static int past(int known) {
     return known + (int) Line.ROOM;
+  }
+
+  /**
+   * Between the two steps: notes the folder's serial that a chosen one is {@link #past}, so that
+   * every member knows it. A followed zone then waits for its primary or its operator.
+   */
+  public void choose(Zone zone, int chosen) {
+    int known = chosen - (int) Line.ROOM;
+    boolean followed = OwnSerials.isFollowed(zone);
+    if (isBeyondCeiling(zone, known)) {
+      serials.change(
+          zone.apex(),
+          record -> {
+            record.unbounded = followed;
+            record.inFolder = followed ? null : known;
+          });
+    } else if (followed) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "in the backup %s follows a primary, which gives it its serials; leave out its --serial"
+              .formatted(zone.apex()));
+    }
   }
 
   private static Refusal expired(Name apex) {
@@ -180,6 +193,7 @@ public final class Leaps {
           zone.apex(),
           record -> {
             record.restored = new Restored(state.epoch(), null, serialOf(zone));
+            record.noteLeap(serialOf(zone) - leap, serialOf(zone));
             record.sentWhole = true;
           });
     }
@@ -227,6 +241,7 @@ public final class Leaps {
           long target = line.height(serialOf(zone)) + leap;
           record.line = line.skippingTo(target, now).countedFrom(target);
           record.release();
+          record.noteLeap(serialOf(zone), serialOf(zone) + leap);
         });
   }
 

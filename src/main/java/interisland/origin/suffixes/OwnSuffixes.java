@@ -21,6 +21,7 @@ import interisland.zone.lookup.Overrides;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * #bars} holds for its apex. So is the zone of the overrides, which the first order to resume
  * frees.
  */
-public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits {
+public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuard.Waits {
   /** All that is stored, but for the outdated zones. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class State {
@@ -431,12 +432,36 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
   }
 
   @Override
-  public Class<Resume> commands() {
-    return Resume.class;
+  public Class<SuffixCommand> commands() {
+    return SuffixCommand.class;
   }
 
   @Override
-  public Object apply(Resume order) {
+  public Object apply(SuffixCommand command) {
+    return switch (command) {
+      case Resume order -> take(order);
+      case SuffixCommand.Left left -> leaveOut(left.generations());
+    };
+  }
+
+  private List<Name> leaveOut(Map<Name, Long> generations) {
+    List<Name> moved =
+        generations.entrySet().stream()
+            .filter(each -> awaitsFirstOrder() && isOurs(each.getKey()))
+            .filter(
+                each -> {
+                  Deed known = deeds().at(each.getKey());
+                  return known == null || known.generation() < each.getValue();
+                })
+            .map(Map.Entry::getKey)
+            .toList();
+    if (state.leftOut.addAll(moved)) {
+      save();
+    }
+    return moved;
+  }
+
+  private List<Name> take(Resume order) {
     List<Name> awaiting = awaiting();
     List<Name> suffixes = all();
     for (Name name : order.suffixes()) {
@@ -445,7 +470,10 @@ public final class OwnSuffixes implements StateModule<Resume>, SerialGuard.Waits
       }
     }
     for (Name name : order.except()) {
-      boolean known = (ownZone(name) != null && !local.has(name)) || suffixes.contains(name);
+      boolean known =
+          (ownZone(name) != null && !local.has(name))
+              || suffixes.contains(name)
+              || awaiting.contains(name);
       if (!awaitsResume(name) || !(known || (order.noWait() && isOurs(name)))) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND,

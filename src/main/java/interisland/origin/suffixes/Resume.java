@@ -1,6 +1,5 @@
 package interisland.origin.suffixes;
 
-import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import java.util.List;
 
@@ -15,7 +14,7 @@ import java.util.List;
  *     suffixes are in {@code except}
  */
 public record Resume(List<Name> suffixes, List<Name> except, boolean noWait)
-    implements Command<List<Name>> {
+    implements SuffixCommand {
   public static final Resume ALL = new Resume(List.of(), List.of());
 
   public Resume(List<Name> suffixes, List<Name> except) {

@@ -3,16 +3,20 @@ package interisland.tools.cli;
 import interisland.base.health.Refusal;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
+import interisland.node.gateway.Recollection;
 import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
 import interisland.node.recovery.BackupFile;
+import interisland.node.recovery.RecollectionFile;
 import interisland.node.recovery.StoppedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,11 +70,16 @@ final class RestoreCommand implements Callable<Integer> {
     for (NodeConfig config : configs) {
       check(config, label);
     }
-    ReplacedSerials replaced = replacedSerials(configs);
+    List<Restoration.Salvaged> folders =
+        configs.stream().map(this::held).flatMap(Optional::stream).toList();
+    ReplacedSerials replaced = replacedSerials(configs, folders);
+    List<Recollection> known =
+        folders.stream().flatMap(each -> Stream.ofNullable(each.recollection())).toList();
     List<StoppedNode.Renewal> renewals = new ArrayList<>();
     for (NodeConfig config : configs) {
       output.note("Restoring " + config.node() + " in " + config.data());
       try (StoppedNode node = new StoppedNode(config)) {
+        RecollectionFile.add(config.data(), known);
         renewals.add(node.restore(backup, choices, replaced));
       }
     }
@@ -90,30 +99,32 @@ final class RestoreCommand implements Callable<Integer> {
     return config.gateway().map(gateway -> gateway.members().size()).orElse(0);
   }
 
-  private ReplacedSerials replacedSerials(List<NodeConfig> configs) {
+  private ReplacedSerials replacedSerials(
+      List<NodeConfig> configs, List<Restoration.Salvaged> folders) {
     long restored = configs.stream().map(NodeConfig::node).distinct().count();
     return new ReplacedSerials(
-        configs.stream().map(this::heldSerials).toList(), restored == members(configs.getFirst()));
+        folders.stream().map(ReplacedSerials.Folder::of).toList(),
+        restored == members(configs.getFirst()));
   }
 
-  /** A folder that cannot be read has none, as it must not stand in the way of a recovery. */
-  private ReplacedSerials.Folder heldSerials(NodeConfig config) {
+  /** A folder that cannot be read is passed over, as it must not stand in the way of a recovery. */
+  private Optional<Restoration.Salvaged> held(NodeConfig config) {
     try {
       try (StoppedNode node = new StoppedNode(config)) {
         boolean repeated = epoch != null && node.wasFoundedIn(epoch);
         if (repeated || !node.holdsState() || LastRelease.owns(config.data())) {
-          return ReplacedSerials.Folder.UNREAD;
+          return Optional.empty();
         }
       }
       output.note("Reading the serials in " + config.data());
       Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
-        return ReplacedSerials.Folder.of(node.salvage(earlier));
+        return Optional.of(node.salvage(earlier));
       }
     } catch (IOException | RuntimeException e) {
       output.note(
           "The folder cannot be read, so only the backup's ceilings count: " + e.getMessage());
-      return ReplacedSerials.Folder.UNREAD;
+      return Optional.empty();
     }
   }
 

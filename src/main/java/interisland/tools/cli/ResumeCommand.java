@@ -100,7 +100,8 @@ final class ResumeCommand extends Order {
             waiting(result),
             result.path("left_out").isEmpty()
                 ? ""
-                : "\nLeft out before, and resumed only by name: " + list(result.path("left_out")),
+                : "\nMoved away or left out before, and resumed only by name: "
+                    + list(result.path("left_out")),
             FeedCommands.Hiding.hidden(result),
             table(
                 result.path("zones"),

@@ -8,6 +8,8 @@ import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +92,24 @@ class PrimaryBehindTest {
     assertThat(rig.earth().info().withheld()).isTrue();
     publish(serial);
     assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 15", "false, 20"})
+  void aRestoredZoneWaitsForTheSerialInAReplacedFolder(boolean rewound, long serial) {
+    withholdAsARestoreDoes();
+    rig.order(new UpstreamCommand.HadFollowed(new TreeMap<>(Map.of(EARTH, 20))));
+    publish(15);
+    assertThat(rig.earth().info().withheld()).isTrue();
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    if (rewound) {
+      rig.rewind("earth.");
+    } else {
+      publish(20);
+    }
+    assertThat(rig.earth().info().withheld()).isFalse();
+    assertThat(rig.serial()).isEqualTo(serial);
   }
 
   @Test

@@ -3,9 +3,7 @@ package interisland.node.gateway;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
@@ -31,6 +29,7 @@ import interisland.federation.trust.PartyKey;
 import interisland.node.gateway.ReplacedSerials.Folder;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.CeilingCommand;
+import interisland.origin.serial.Descent;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
@@ -57,9 +56,11 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +80,7 @@ class RestorationTest {
   private static final String SIGNATURE = "earth. 60 IN RRSIG SOA 13 1 60 9 1 1 earth. ";
   private static final int LEAP = 100_000_000;
   private static final int DATE = 2_027_010_500;
-  private static final Folder DATED = new Folder(Map.of(EARTH, DATE), 0);
+  private static final Folder DATED = new Folder(Map.of(EARTH, DATE), Descent.UNKNOWN);
   private static final Source PRIMARY =
       new Source(EARTH, new Server("192.0.2.1", 53, null), 1000, false, null);
 
@@ -339,8 +340,60 @@ class RestorationTest {
         form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of(new CeilingCommand.BackingUp()));
     int least = round == 0 ? 2_127_010_900 : 1;
     open(
-        restoreOver(backup, true, new Folder(Map.of(EARTH, 1), round)),
+        restoreOver(backup, true, folder(1, Map.of(epoch, (long) round))),
         _ -> assertThat(RestoredZones.serial(zone(EARTH)) - least).isBetween(LEAP, LEAP + 1000));
+  }
+
+  private static Folder folder(int serial, Map<Long, Long> rounds) {
+    return new Folder(Map.of(EARTH, serial), new Descent(new TreeMap<>(rounds)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRollCallsOfAnotherLifeVoidNoBackup(boolean fromAnOlderBackup) {
+    long founded = epoch;
+    Path backup =
+        form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of(new CeilingCommand.RollCall()));
+    Folder other =
+        folder(
+            1, fromAnOlderBackup ? Map.of(founded, 0L, founded + 1, 9L) : Map.of(founded + 1, 9L));
+    open(
+        restoreOver(backup, true, other),
+        _ ->
+            assertThat(RestoredZones.serial(zone(EARTH)) - 2_127_010_900)
+                .isBetween(LEAP, LEAP + 1000));
+  }
+
+  @Test
+  void aFolderThatWasRestoredFromTheBackupCanStillVoidIt() {
+    Path backup = form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of());
+    List<Folder> folders = new ArrayList<>();
+    open(
+        restore(backup, 0, Map.of()),
+        island -> {
+          give(new CeilingCommand.RollCall());
+          folders.add(new Folder(Map.of(EARTH, 1), Descent.of(island.state())));
+        });
+    open(
+        restoreOver(backup, true, folders.getFirst()),
+        _ -> assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(1 + LEAP));
+  }
+
+  @Test
+  void aRepeatedPrimaryNeedsNoMoreAfterARestoreMachineByMachine() {
+    openPaused(
+        restoreAsAsked(form(ZONE, 0, List.of())),
+        _ -> {
+          give(new UpstreamCommand.Follow(PRIMARY));
+          assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(DATE - 1);
+        });
+  }
+
+  /** The first machine refuses. Another, whose folder is lost, gets the option that it printed. */
+  private Path restoreAsAsked(Path backup) {
+    assertThatThrownBy(() -> restoreOver(backup, false, DATED))
+        .hasMessageEndingWith("--serial earth.=" + (DATE + LEAP));
+    return restore(backup, 0, Map.of(EARTH, DATE + LEAP));
   }
 
   @Test
@@ -349,8 +402,7 @@ class RestorationTest {
     Path backup =
         form(ZONE.replace(" 7 ", " 2127010900 "), 0, List.of(new CeilingCommand.BackingUp()));
     open(
-        restoreOver(
-            backup, true, new Folder(Map.of(EARTH, later), 1), new Folder(Map.of(EARTH, 1), 0)),
+        restoreOver(backup, true, folder(later, Map.of(epoch, 1L)), folder(1, Map.of(epoch, 0L))),
         _ -> assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(later + LEAP));
   }
 
@@ -381,24 +433,14 @@ class RestorationTest {
         });
   }
 
-  @Test
-  void aFollowedZoneIsNotTakenOverBelowTheFoldersSerial() {
-    takeOverBelowFolder(true, "one command restores every member");
-  }
-
-  @Test
-  @KnownBug("followed-serial-in-one-folder")
-  void norIsItAfterARestoreMachineByMachine() {
-    takeOverBelowFolder(false, "followed-serial-in-one-folder");
-  }
-
-  private void takeOverBelowFolder(boolean knownToAll, String description) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowedZoneIsNotTakenOverBelowTheFoldersSerial(boolean byMachine) {
     Path backup = form(ZONE, 0, List.of(new UpstreamCommand.Follow(PRIMARY)));
     openPaused(
-        restoreOver(backup, knownToAll, DATED),
+        byMachine ? restoreAsAsked(backup) : restoreOver(backup, true, DATED),
         _ ->
-            assertThat(catchThrowable(() -> give(new UpstreamCommand.Unfollow(EARTH, false))))
-                .as(description)
+            assertThatThrownBy(() -> give(new UpstreamCommand.Unfollow(EARTH, false)))
                 .hasMessageContaining("no primary has confirmed"));
   }
 

@@ -2,6 +2,8 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.store.Folders;
+import interisland.node.config.NodeConfig;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
@@ -28,6 +30,7 @@ class HiddenZonesIT {
 
       drill.kill(NODE);
       drill.lab().command("lab", "link", "up", "earth", "tharsis").ok();
+      Folders.delete(NodeConfig.read(drill.config(NODE)).data());
       assertThat(Shell.interisland("restore", backup, drill.config(NODE), "--replace").ok())
           .contains("interisland resume");
       RunningLab lab = drill.lab();

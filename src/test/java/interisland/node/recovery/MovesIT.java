@@ -157,6 +157,30 @@ class MovesIT {
     }
   }
 
+  @Test
+  void aMoveAndAHideThatTheReplacedFolderKnewOutlastResumeInABlackout() throws Exception {
+    try (Drill drill = Drill.up("restore-over-move", 1, 1)) {
+      drill.add("earth-1", NEW);
+      Path backup = backUp(drill);
+      offer(drill, true);
+      drill.awaitAlarm("tharsis-1", "zone-awaited");
+      drill.lab().command("lab", "link", "down", "earth", "tharsis").ok();
+      drill.kill("tharsis-1");
+      at(drill, "earth", "hide", "*.crew.earth.").ok();
+      drill.kill("earth-1");
+      for (int times = 0; times < 2; times++) {
+        Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      }
+      drill.lab().restart("earth-1");
+      drill.awaitAlarm("earth-1", "awaits-resume");
+
+      assertThat(at(drill, "earth", "resume").ok())
+          .contains("Hidden from other islands: *.crew.earth.", "only by name: " + LIBRARY);
+      assertThat(at(drill, "earth", "resume", "--all").ok()).contains("Still waiting: " + LIBRARY);
+      assertThat(drill.outcome("earth-1", NEW)).isEqualTo("pending");
+    }
+  }
+
   /** Puts the suffix into the entry of Tharsis, or takes it out. */
   private static void offer(Drill drill, boolean toTharsis) throws IOException {
     String entry =

@@ -1,0 +1,123 @@
+package interisland.node.gateway;
+
+import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.IslandState;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.origin.serial.PrimarySerials;
+import interisland.origin.suffixes.SuffixCommand;
+import interisland.replication.feed.model.FeedCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a data folder knew when a restore replaced it, and the backup may lack. Members' folders
+ * differ, so each gateway tells its island through the log, and the island takes what is news.
+ *
+ * @param left see {@link SuffixCommand.Left}
+ * @param followed the serials of the zones that followed a primary
+ */
+public record Recollection(
+    List<ZonePattern> hidden, SortedMap<Name, Long> left, SortedMap<Name, Integer> followed) {
+  private static final Logger LOG = LoggerFactory.getLogger(Recollection.class);
+  private static final int NAMES_A_COMMAND = 500;
+  private static final long RETRY_MS = 100;
+
+  static Recollection of(Island island) {
+    SortedMap<Name, Long> left = new TreeMap<>();
+    island.directory().federation().deeds().all().stream()
+        .filter(deed -> !deed.holder().equals(island.state().island()))
+        .forEach(deed -> left.put(deed.suffix(), deed.generation()));
+    island.suffixes().leftOut().forEach(name -> left.put(name, Long.MAX_VALUE));
+    return new Recollection(
+        island.feeds().status().hidden(),
+        left,
+        new PrimarySerials(island.state(), island.ledger()).reached());
+  }
+
+  /** Ends once the island has heard all of it, however long that takes. Any thread may call. */
+  CompletableFuture<?> tell(Island island) {
+    CompletableFuture<Boolean> heard = new CompletableFuture<>();
+    tellUntil(island, heard);
+    return heard;
+  }
+
+  private void tellUntil(Island island, CompletableFuture<Boolean> heard) {
+    var _ =
+        tellOnce(island)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    heard.complete(true);
+                  } else {
+                    island.state().loop().schedule(RETRY_MS, () -> tellUntil(island, heard));
+                  }
+                },
+                island.state().loop());
+  }
+
+  private CompletableFuture<?> tellOnce(Island island) {
+    CompletableFuture<?> told =
+        give(
+            island,
+            () -> {
+              var lost = hidden.stream().filter(island.feeds()::mayHaveLostHide).toList();
+              return lost.isEmpty() ? null : new FeedCommand.Hide(lost);
+            });
+    for (SortedMap<Name, Long> some : inCommands(left)) {
+      told = told.thenCompose(_ -> give(island, () -> new SuffixCommand.Left(some)));
+    }
+    for (SortedMap<Name, Integer> some : inCommands(followed)) {
+      told = told.thenCompose(_ -> give(island, () -> new UpstreamCommand.HadFollowed(some)));
+    }
+    return told;
+  }
+
+  private static CompletableFuture<Boolean> give(
+      Island island, Supplier<@Nullable Command<?>> next) {
+    IslandState state = island.state();
+    return state
+        .log()
+        .barrier()
+        .thenComposeAsync(
+            _ -> {
+              Command<?> command = next.get();
+              return command == null
+                  ? CompletableFuture.completedFuture(false)
+                  : state.propose(command).thenApply(_ -> true);
+            },
+            state.loop())
+        .exceptionallyCompose(
+            failure -> {
+              if (Failures.cause(failure) instanceof Refusal refusal
+                  && refusal.reason() != Refusal.Reason.UNAVAILABLE) {
+                LOG.warn(
+                    "an order from the replaced data folder is refused: {}", refusal.getMessage());
+                return CompletableFuture.completedFuture(false);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private static <T> List<SortedMap<Name, T>> inCommands(SortedMap<Name, T> all) {
+    List<SortedMap<Name, T>> parts = new ArrayList<>();
+    all.forEach(
+        (name, value) -> {
+          if (parts.isEmpty() || parts.getLast().size() == NAMES_A_COMMAND) {
+            parts.add(new TreeMap<>());
+          }
+          parts.getLast().put(name, value);
+        });
+    return parts;
+  }
+}

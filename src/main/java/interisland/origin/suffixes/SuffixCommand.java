@@ -1,0 +1,18 @@
+package interisland.origin.suffixes;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import java.util.List;
+import java.util.SortedMap;
+
+/** What the log carries for {@link OwnSuffixes}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface SuffixCommand extends Command<List<Name>>
+    permits Resume, SuffixCommand.Left {
+  /**
+   * The suffixes that were not this island's in a data folder which a restore replaced, each with
+   * the generation of its deed. It gives those that are now left out of an order to resume all.
+   */
+  record Left(SortedMap<Name, Long> generations) implements SuffixCommand {}
+}
