@@ -1126,6 +1126,16 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/abandon:
+    post:
+      summary: Take the new ceilings back, if that backup has failed
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup/rounds:
     get:
       summary: Learn whether a backup was made void while it was taken

@@ -129,6 +129,29 @@ class CeilingsTest {
   }
 
   @Test
+  void backupsOnEitherSideOfAFailedSupersedePassEachOther() {
+    restoreAroundSupersede(true, "it was abandoned");
+  }
+
+  @Test
+  @KnownBug("killed-supersede")
+  void soTheyDoIfItsCommandWasKilled() {
+    restoreAroundSupersede(false, "killed-supersede");
+  }
+
+  private void restoreAroundSupersede(boolean abandoned, String description) {
+    Path before = backUp();
+    long round = order(new CeilingCommand.Supersede(List.of(new Jump(EARTH, 900_000_000))));
+    if (abandoned) {
+      order(new CeilingCommand.Abandon(round));
+    }
+    restore(backUp());
+    int shown = serial(EARTH);
+    restore(before);
+    assertThat(serial(EARTH)).as(description).isGreaterThan(shown);
+  }
+
+  @Test
   void noCeilingRisesWhileAMemberIsDown() {
     var _ = backUp();
     earth.machines().getLast().kill();
@@ -480,6 +503,27 @@ class CeilingsTest {
     restore(backup);
 
     assertThat(serial(SHOP)).as("forgotten-primary-that-jumped").isGreaterThan(2_027_010_500);
+  }
+
+  @Test
+  @KnownBug("KW30")
+  void twoJumpsLeaveASerialThatIsNewerThanTheFirst() {
+    var _ = jump(EARTH, 2_027_010_500);
+    var _ = jump(EARTH, -2_000_000_000);
+
+    assertThat(Serials.isNewer(serial(EARTH), 1)).as("KW30").isTrue();
+  }
+
+  @Test
+  @KnownBug("KW16")
+  void aPrimaryThatWentBackTooShowsNoOlderSerialThoughTheFoldersAreLost() {
+    follow(zone(SHOP, 5));
+    Path backup = backUp();
+    advance(5, 9);
+    restore(backup);
+    advance(5, 6);
+
+    assertThat(shown(SHOP).info().withheld()).as("KW16").isTrue();
   }
 
   private void advance(int from, int to) {

@@ -5,6 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -287,6 +288,46 @@ class UnknownSitesTest {
         .isTrue();
     watch(restored, "www." + ofLate);
     assertThat(alarms(restored)).doesNotContain("awaits-joins", "awaits-resume");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenFirstSiteIsNotDeniedBeforeANeighbourOrTheOperatorSpeaks(boolean operator) {
+    blueprint.island(sketch("hq", 3, "hq.")).island(sketch("depot", 1, "depot."));
+    link(blueprint, "hq", "depot");
+    world = new World(blueprint, 1).start();
+    forget("hq", "late.hq.");
+    world.site("hq").resume();
+
+    watch("hq", "www.late.hq.");
+    assertThat(status("hq", "www.hq.")).isEqualTo(Status.OK);
+    assertThat(alarms("hq")).contains("awaits-joins");
+
+    if (operator) {
+      order("hq", new DirectoryCommand.NoFirstSite());
+    } else {
+      reconnect();
+      watch("hq", "www.late.hq.");
+    }
+    assertThat(world.runUntil(() -> status("hq", "typo.hq.") == Status.NXDOMAIN, 10 * MINUTE))
+        .isTrue();
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(operator ? Status.NXDOMAIN : Status.MISS);
+    assertThat(alarms("hq")).doesNotContain("awaits-joins");
+  }
+
+  @Test
+  @KnownBug("KW18")
+  void aZoneThatMovedIsNotServedThoughTheFoldersAreLost() {
+    start("hq. yard.", "owner.fleet.");
+    Path backup = backUp("hq");
+    give(entry("hq", "hq."), entry("depot", "depot.", "yard."));
+    world.run(MINUTE);
+    world.space.cutOff("hq", true);
+    agreements = List.of();
+    var _ = world.site("hq").restore(backup, world.site("hq").machines(), 1000);
+    world.run(5 * SECOND);
+
+    assertThat(status("hq", "www.yard.")).as("KW18").isEqualTo(Status.MISS);
   }
 
   @Test

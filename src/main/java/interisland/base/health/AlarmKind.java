@@ -9,9 +9,11 @@ public enum AlarmKind {
           + " majority's](../design/cluster.md#comparing-states). It is refilled unaided, and the"
           + " alarm stays for ten minutes",
       "Report it, with the gateway's log and its `set-aside/`"),
+  AWAITS_CATALOG(
+      "This island was restored, and may have forgotten members of a catalog. Its zones are published once it has them all",
+      "[Bring the primary back, or go on without it](../guide/runbooks.md#after-a-restore)"),
   AWAITS_JOINS(
-      "This island was restored, and may have forgotten sites of a fleet. Its zones are published"
-          + " once it has them back",
+      "This island was restored, and may have forgotten sites of a fleet. Names that its zones lack miss, and if its backup shows a fleet they are not published",
       "[Bring the named parties in reach, or go on without them](../guide/runbooks.md#resume-a-headquarters)"),
   AWAITS_RESUME(
       "This island was restored, salvaged or rebuilt. Its zones and replicas miss, and its"

@@ -163,8 +163,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   /** The island may have lost statements. Only in a command, or before the log runs. */
   public void restored() {
-    if (gossip().joins.wouldMatter()) {
-      gossip().joins.await();
+    if (gossip().joins.await()) {
       gossip().renew(replica.epoch());
     }
   }
@@ -172,6 +171,11 @@ public final class Directory implements StateModule<DirectoryCommand> {
   /** Whether sites may have joined that this island has forgotten, and not yet heard of again. */
   public boolean awaitsJoins() {
     return gossip().joins.areAwaited();
+  }
+
+  /** Whether it {@link #awaitsJoins}, or may have forgotten its first site. */
+  public boolean mayLackSites() {
+    return awaitsJoins() || gossip().joins.isFirstAwaited();
   }
 
   /** The names directly below which sites may have suffixes that nothing else here shows. */
@@ -232,6 +236,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
           federationState().publishPlan(contacts, replica.time());
         }
       }
+      case DirectoryCommand.NoFirstSite _ -> {
+        if (gossip().joins.isFirstAwaited()) {
+          gossip().joins.returned();
+          gossip().joins.showAlarm(List.of());
+        }
+      }
       case DirectoryCommand.Rotate(String privateKey) -> rotation().begin(privateKey);
       case DirectoryCommand.Retire(boolean force) -> rotation().retire(force);
       case DirectoryCommand.Tend(List<String> parties) -> {
@@ -268,7 +278,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     if (gossip().life() < replica.epoch()) {
       gossip().renew(replica.epoch());
     }
-    if (awaitsJoins()) {
+    if (mayLackSites()) {
       List<String> unheard = gossip().unheardWitnesses();
       gossip().joins.showAlarm(unheard);
       if (unheard.isEmpty()) {

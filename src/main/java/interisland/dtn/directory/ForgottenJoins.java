@@ -8,31 +8,40 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The doubt of a restored island whether it knows every site of a fleet. Sites take headquarters'
  * word that a suffix is nobody's, and a zone list's word that no site's suffix lies below. So such
- * an island gives neither until its <em>witnesses</em> have returned all their statements. The
- * store's owner owns it.
+ * an island gives neither until its <em>witnesses</em> have returned all their statements. An
+ * authority whose backup shows no fleet may have forgotten its <em>first</em> site. It only denies
+ * none of its own names, until any neighbour has returned them. The store's owner owns it.
  */
 final class ForgottenJoins {
-  /** An empty row, which is there while the doubt lasts. */
+  /** A row that is there while the doubt lasts. It is empty if the backup showed a fleet. */
   private static final byte[] KEY = Keyspace.DIRECTORY.key(18).toBytes();
 
   private final FederationState directory;
   private boolean awaited;
+  private boolean firstAwaited;
 
   ForgottenJoins(FederationState directory) {
     this.directory = directory;
-    awaited = directory.store.get(KEY) != null;
+    byte[] row = directory.store.get(KEY);
+    awaited = row != null && row.length == 0;
+    firstAwaited = row != null && !awaited;
   }
 
   boolean areAwaited() {
     return awaited;
   }
 
+  boolean isFirstAwaited() {
+    return firstAwaited;
+  }
+
   /** Whether this island is a headquarters, or holds the suffix above a site of a fleet. */
-  boolean wouldMatter() {
+  private boolean wouldMatter() {
     Federation known = directory.federation();
     List<String> hubs =
         known.parties().stream()
@@ -60,13 +69,26 @@ final class ForgottenJoins {
     return false;
   }
 
-  void await() {
-    awaited = true;
-    directory.store.put(KEY, new byte[0]);
+  /** Begins the doubt after a restore, and says whether there is any. */
+  boolean await() {
+    awaited |= wouldMatter();
+    firstAwaited = !awaited && directory.isAuthority(directory.self);
+    if (awaited || firstAwaited) {
+      directory.store.put(KEY, new byte[awaited ? 0 : 1]);
+    }
+    return awaited || firstAwaited;
+  }
+
+  /** The neighbours that must still return their statements. */
+  List<String> unheard(Collection<String> neighbours, Predicate<String> heard) {
+    if (firstAwaited) {
+      return neighbours.stream().anyMatch(heard) ? List.of() : List.copyOf(neighbours);
+    }
+    return witnesses(neighbours).stream().filter(heard.negate()).toList();
   }
 
   /** Any one of these may have been out of reach at a join, so all must be heard. */
-  List<String> witnesses(Collection<String> neighbours) {
+  private List<String> witnesses(Collection<String> neighbours) {
     if (directory.isAuthority(directory.self)) {
       List<String> keepers =
           directory.briefings.keepers().stream().filter(neighbours::contains).toList();
@@ -80,14 +102,24 @@ final class ForgottenJoins {
 
   /** Ends the doubt, and tells the sites what it held back. */
   void returned() {
+    if (awaited) {
+      directory.briefings.oweVacancies();
+    }
     awaited = false;
+    firstAwaited = false;
     directory.store.delete(KEY);
-    directory.briefings.oweVacancies();
   }
 
   void showAlarm(List<String> unheard) {
     if (unheard.isEmpty()) {
       directory.alarms.clear(AlarmKind.AWAITS_JOINS, directory.self);
+    } else if (firstAwaited) {
+      directory.alarms.raise(
+          AlarmKind.AWAITS_JOINS,
+          directory.self,
+          ("a first site may have joined after this island's backup, so names that its zones lack miss until one of %s is heard."
+                  + " If none has joined, run `interisland resume --all --no-wait`")
+              .formatted(unheard));
     } else {
       directory.alarms.raise(
           AlarmKind.AWAITS_JOINS,

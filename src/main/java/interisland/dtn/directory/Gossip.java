@@ -168,8 +168,8 @@ final class Gossip {
 
   /** The neighbours that may know of joins which this island has forgotten. */
   List<String> unheardWitnesses() {
-    return joins.areAwaited()
-        ? joins.witnesses(neighbours()).stream().filter(it -> !peer(it).hasReturnedAll()).toList()
+    return joins.areAwaited() || joins.isFirstAwaited()
+        ? joins.unheard(neighbours(), it -> peer(it).hasReturnedAll())
         : List.of();
   }
 

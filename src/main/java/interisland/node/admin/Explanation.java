@@ -218,7 +218,8 @@ final class Explanation {
       return new Verdict(
           "This island has been restored, and does not serve its own zones yet.", RESUME);
     }
-    if (Misses.isAwaited(zones, anchor) && island.directory().awaitsJoins()) {
+    if ((Misses.isAwaited(zones, anchor) && island.directory().awaitsJoins())
+        || (own && Misses.awaitsCuts(zones, anchor) && island.directory().mayLackSites())) {
       return new Verdict(
           "It may belong to a site that joined after this island's backup.",
           "See the alarm `awaits-joins` in `interisland status`.");

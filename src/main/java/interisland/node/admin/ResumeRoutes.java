@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.Outside;
 import interisland.external.xfr.Source;
 import interisland.federation.Party;
@@ -112,6 +113,9 @@ public final class ResumeRoutes implements RouteGroup {
     }
     List<Name> resumed =
         orders.give(new Resume(suffixes, names(call, "except"), call.flag("no_wait")));
+    if (call.flag("no_wait")) {
+      var _ = orders.give(new DirectoryCommand.NoFirstSite());
+    }
     call.json(
         200,
         Map.of(

@@ -19,12 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** The calls before and after a backup that voids all earlier ones, and so resets the ceilings. */
 public final class CeilingRoutes implements RouteGroup {
   public static final String SUPERSEDE = "/v1/admin/backup/supersede";
   public static final String SUPERSEDED = "/v1/admin/backup/superseded";
+  public static final String ABANDON = "/v1/admin/backup/abandon";
   public static final String ROUNDS = "/v1/admin/backup/rounds";
 
   private static final Duration POLL = Duration.ofMillis(20);
@@ -41,8 +43,12 @@ public final class CeilingRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post(SUPERSEDE, this::supersede, "serials").post(SUPERSEDED, this::superseded, "round");
-    router.get(ROUNDS, this::rounds);
+    router
+        .post(SUPERSEDE, this::supersede, "serials")
+        .post(SUPERSEDED, call -> end(call, CeilingCommand.Superseded::new), "round");
+    router
+        .get(ROUNDS, this::rounds)
+        .post(ABANDON, call -> end(call, CeilingCommand.Abandon::new), "round");
   }
 
   private void rounds(Call call) throws IOException {
@@ -64,14 +70,19 @@ public final class CeilingRoutes implements RouteGroup {
     // The first roll call changes nothing, so a member that is down leaves no reset half done.
     awaitEveryMember(give(new CeilingCommand.RollCall()));
     long round = give(order);
-    awaitEveryMember(round);
+    try {
+      awaitEveryMember(round);
+    } catch (Refusal absent) {
+      var _ = give(new CeilingCommand.Abandon(round));
+      throw absent;
+    }
     call.json(200, Map.of("round", round));
   }
 
-  private void superseded(Call call) throws IOException {
+  private void end(Call call, LongFunction<CeilingCommand> outcome) throws IOException {
     call.grant().require(Right.ADMIN);
     var _ = call.required("round");
-    var _ = give(new CeilingCommand.Superseded(call.count("round")));
+    var _ = give(outcome.apply(call.count("round")));
     call.json(200, Map.of("changed", true));
   }
 

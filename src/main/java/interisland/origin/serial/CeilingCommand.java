@@ -29,6 +29,9 @@ public sealed interface CeilingCommand extends Command<Long> {
   /** The backup that has the ceilings of this roll call is saved, so earlier ones are void. */
   record Superseded(long round) implements CeilingCommand {}
 
+  /** The backup of this roll call has failed, so the earlier ceilings stay. */
+  record Abandon(long round) implements CeilingCommand {}
+
   /** If the island has no backup: gives every apex a new ceiling, once every member has it. */
   record Renew() implements CeilingCommand {}
 

@@ -83,6 +83,7 @@ public final class Ceilings implements StateModule<CeilingCommand> {
         island.awaitsBackup = true;
       }
       case CeilingCommand.Superseded(long round) -> superseded(island, round);
+      case CeilingCommand.Abandon(long round) -> abandon(island, round);
       case CeilingCommand.Renew _ -> {
         if (island.backups == Backups.NONE) {
           resetAll(island, Map.of());
@@ -116,6 +117,24 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     }
     requireEveryMember(island, round);
     island.awaitsBackup = false;
+  }
+
+  /** Otherwise later backups would have other ceilings than the earlier ones, which still hold. */
+  private void abandon(IslandSerials island, long round) {
+    if (island.pending == null || island.pending != round || !island.awaitsBackup) {
+      return;
+    }
+    island.pending = null;
+    island.awaitsBackup = false;
+    island.unknown = island.unknown.withoutReset(island.settled);
+    ApexSerials.forEach(
+        store,
+        (apex, record) -> {
+          if (record.line != null) {
+            record.line = record.line.withoutReset(island.settled);
+            record.write(store, apex);
+          }
+        });
   }
 
   private void resetAll(IslandSerials island, Map<Name, Integer> wanted) {

@@ -64,6 +64,11 @@ record Line(int pin, long start, long earlierStart, long round, long floor) {
     return new Line(pin, height + ROOM - rise(now), limit(0, settled), newRound, floor);
   }
 
+  /** Undoes a reset that is not settled. */
+  Line withoutReset(long settled) {
+    return round > settled ? new Line(pin, earlierStart, earlierStart, 0, floor) : this;
+  }
+
   /** The island must go on from this height or a greater one. A ceiling below it is of no use. */
   Line skippingTo(long height, long now) {
     Line line = height > ceiling(now) + 1 ? through(pin, height + ROOM, now) : this;

@@ -20,6 +20,11 @@ record Restored(long epoch, @Nullable Reached backup, @Nullable Integer first) {
   boolean hadReached(long madeIn, int serial) {
     return backup != null
         && (backup.epoch == null || madeIn <= backup.epoch)
-        && Serials.isAtLeast(backup.serial, serial);
+        && (Serials.isAtLeast(backup.serial, serial) || isFarBelow(serial, backup.serial));
+  }
+
+  /** A smaller serial that is newer only far round the circle is an old one. */
+  private static boolean isFarBelow(int serial, int other) {
+    return Integer.compareUnsigned(serial, other) < 0 && serial - other > Leaps.REBUILT;
   }
 }

@@ -271,10 +271,11 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
 
   /**
    * Whether the zone list must stay unsent. It would offer other islands a new epoch that lacks
-   * zones, and adopting that would delete their copies.
+   * zones, and adopting that would delete their copies. Their whole replicas would also deny a
+   * catalog's forgotten members.
    */
   public boolean isSilent() {
-    return state.silent || holdsList();
+    return state.silent || holdsList() || !state.unreadCatalogs.isEmpty();
   }
 
   private boolean holdsList() {
@@ -571,6 +572,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     List<Name> unordered = awaiting().stream().filter(this::awaitsOrder).toList();
     SuffixAlarms.show(
         replica, awaitsFirstOrder() || !unordered.isEmpty(), unordered, closed(), holdsList());
+    SuffixAlarms.showUnread(replica, awaitsFirstOrder() ? List.of() : unreadCatalogs());
   }
 
   /**

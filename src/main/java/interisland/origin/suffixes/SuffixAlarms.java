@@ -38,6 +38,17 @@ final class SuffixAlarms {
                     : ""));
   }
 
+  static void showUnread(StateContext replica, List<Name> catalogs) {
+    show(
+        replica,
+        AlarmKind.AWAITS_CATALOG,
+        !catalogs.isEmpty(),
+        () ->
+            ("the catalog %s may have gained zones after this island's backup. Until it is read and its members are copied,"
+                    + " no zone of this island is published, and names that they lack miss. To go on without them, run `interisland rewind %1$s`")
+                .formatted(catalogs.getFirst()));
+  }
+
   private static void show(
       StateContext replica, AlarmKind alarm, boolean due, Supplier<String> cause) {
     if (due) {

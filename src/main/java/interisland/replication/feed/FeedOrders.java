@@ -76,14 +76,10 @@ final class FeedOrders {
     return new TailReceiver(context, registry.get(), replicas).giveUp(chosen);
   }
 
-  boolean mayHide(ZonePattern pattern) {
-    return registry.get().topology().byOrigin(List.of(pattern)).containsKey(context.island());
-  }
-
   /** Returns the patterns that were hidden before, as {@link #publish} does. */
   List<ZonePattern> hide(List<ZonePattern> patterns) {
     for (ZonePattern pattern : patterns) {
-      if (!mayHide(pattern)) {
+      if (!registry.get().mayHide(pattern)) {
         throw new Refusal(
             Refusal.Reason.NOT_FOUND, pattern + " lies under no suffix of this island");
       }

@@ -36,6 +36,7 @@ import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Remnants;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.registry.ZoneSettings;
@@ -443,15 +444,9 @@ public final class Feeds implements StateModule<FeedCommand> {
     return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
-  /**
-   * Whether a restore may have lost an order to hide this pattern: it is under an own suffix, is
-   * not hidden, and has not been published since.
-   */
+  /** See {@link Registry#mayHaveLostHide}. */
   public boolean mayHaveLostHide(ZonePattern pattern) {
-    return context.suffixes().wasRestored()
-        && !registry().settings.hidden.contains(pattern)
-        && !wasPublished(pattern)
-        && orders.mayHide(pattern);
+    return registry().mayHaveLostHide(pattern);
   }
 
   /** Whether an operator is known to have published this pattern, after it was last hidden. */
@@ -694,6 +689,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     followDeeds();
     publisher.finishEntry(registry().own());
     hiding.followSuffixes();
+    new SealedHides(context, registry()).review();
     registry().watchSites();
     registry().reconcile(replicas);
     hiding.followSuffixes();

@@ -1,6 +1,6 @@
 package interisland.replication.feed;
 
-import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
@@ -13,6 +13,7 @@ import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.StandIns;
 import interisland.replication.feed.subscribe.Doubts;
@@ -228,7 +229,10 @@ final class Sessions implements Transport.Reader {
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Hid hid -> lostHides().note(from, hid);
       case Control.Dropped question -> lostHides().answer(from, question);
-      case Control.SawHidden report -> hideAgain(from, report);
+      case Control.SawHidden report ->
+          hideAgain(from, lostHides().among(from, report).stream().map(ZonePattern::new).toList());
+      case Control.KeepSealed keep -> sealedHides().keep(from, keep.sealed());
+      case Control.KeptSealed kept -> hideAgain(from, sealedHides().open(from, kept.sealed()));
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
       case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
@@ -306,16 +310,19 @@ final class Sessions implements Transport.Reader {
     }
   }
 
-  private void hideAgain(String from, Control.SawHidden report) {
-    List<Name> lost = lostHides().among(from, report);
+  private void hideAgain(String from, List<ZonePattern> lost) {
     if (!lost.isEmpty()) {
       LOG.warn(
-          "{} saw {} zone(s) hidden, such as {}; they stay here until `publish`",
+          "{} knew of {} hidden pattern(s), such as {}; they stay here until `publish`",
           from,
           lost.size(),
           lost.getFirst());
       hiding.hideAgain(lost);
     }
+  }
+
+  private SealedHides sealedHides() {
+    return new SealedHides(context, registry.get());
   }
 
   private LostHides lostHides() {

@@ -142,6 +142,27 @@ final class BackupCommand implements Callable<Integer> {
 
   private Taken download(ApiClient island, Path draft) throws IOException {
     long round = supersede ? beginSuperseding(island) : round(island, "last");
+    try {
+      return new Taken(download(island, draft, round), round);
+    } catch (IOException | RuntimeException failure) {
+      if (supersede) {
+        abandon(island, round);
+      }
+      throw failure;
+    }
+  }
+
+  private void abandon(ApiClient island, long round) {
+    try {
+      var _ = island.post(Order.path(CeilingRoutes.ABANDON, "round", round), new byte[0]);
+    } catch (IOException e) {
+      output.note(
+          "The new ceilings could not be taken back, so run the command again before any other backup: "
+              + e.getMessage());
+    }
+  }
+
+  private BackupFile.Label download(ApiClient island, Path draft, long round) throws IOException {
     output.note("Waiting for a checkpoint, and copying it");
     try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
         InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
@@ -155,6 +176,6 @@ final class BackupCommand implements Callable<Integer> {
           Refusal.Reason.CONFLICT,
           "a `backup --supersede` finished first and made this backup void, so it was not saved; run it again");
     }
-    return new Taken(label, round);
+    return label;
   }
 }

@@ -4,6 +4,7 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import java.nio.file.Path;
@@ -56,6 +57,18 @@ class PrimaryBehindTest {
     rig.rewind("earth.");
     assertThat(rig.serial()).isEqualTo(5);
     assertThat(rig.suffixes.local().has(EARTH)).isTrue();
+  }
+
+  @Test
+  @KnownBug("KW32")
+  void aRewindToOtherRecordsGivesASecondaryAReasonToAsk() {
+    rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
+    rig.replica.entry(rig.upstream::compareWhole);
+    rig.notifyOf("earth.");
+    rig.rewind("earth.");
+
+    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+    assertThat(rig.serial()).as("KW32").isGreaterThan(10);
   }
 
   @Test

@@ -225,6 +225,19 @@ class RestorationTest {
   }
 
   @Test
+  void aNeighbourHalfTheCircleBehindTheBackupMovesNothing() {
+    long founded = epoch;
+    open(
+        restore(form(ZONE.replace(" 7 ", " 2227010900 "), 0, List.of()), 0, Map.of()),
+        island -> {
+          int first = RestoredZones.serial(zone(EARTH));
+          replica.entry(
+              () -> new Leaps(island.state(), island.ledger()).told(EARTH, founded, 1, true));
+          assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(first);
+        });
+  }
+
+  @Test
   void aSignedZoneIsHeldBackUntilItsSignerGivesANewerVersion() {
     open(
         restoredSigned(),

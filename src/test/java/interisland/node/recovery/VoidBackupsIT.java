@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +26,8 @@ class VoidBackupsIT {
       HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final AtomicInteger lostReplies = new AtomicInteger();
   private final AtomicInteger downloads = new AtomicInteger();
+  private final AtomicInteger abandoned = new AtomicInteger();
+  private volatile boolean cutShort;
   private final Path file;
   private final Path token;
 
@@ -73,6 +76,16 @@ class VoidBackupsIT {
     assertThat(file).doesNotExist();
   }
 
+  @Test
+  void aSupersedeWhoseBackupFailsTakesItsCeilingsBack() throws Exception {
+    cutShort = true;
+
+    var _ = Shell.interisland("backup", file, "--supersede", server(), "--token-file", token);
+
+    assertThat(file).doesNotExist();
+    assertThat(abandoned).hasValue(1);
+  }
+
   private String server() {
     return "--server=http://127.0.0.1:" + gateway.getAddress().getPort();
   }
@@ -90,7 +103,9 @@ class VoidBackupsIT {
               .getBytes(UTF_8);
       if (path.equals(RecoveryRoutes.BACKUP)) {
         downloads.incrementAndGet();
-        body = backup;
+        body = cutShort ? Arrays.copyOf(backup, 100) : backup;
+      } else if (path.equals(CeilingRoutes.ABANDON)) {
+        abandoned.incrementAndGet();
       }
       call.sendResponseHeaders(200, body.length);
       call.getResponseBody().write(body);

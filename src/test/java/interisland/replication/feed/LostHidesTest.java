@@ -227,15 +227,51 @@ class LostHidesTest {
   }
 
   @Test
-  @KnownBug("hide-that-no-neighbour-saw")
   void soItDoesAZoneThatWasNeverPublished() {
     earth.order(new FeedCommand.Hide(Archipelago.patterns("crew.earth.")));
     earth.add("crew.earth", 3);
     sea.run(70_000);
 
-    assertThat(formAgain().feeds.isHidden(Name.of("crew.earth.")))
-        .as("hide-that-no-neighbour-saw")
-        .isTrue();
+    assertThat(formAgain().feeds.isHidden(Name.of("crew.earth."))).isTrue();
+  }
+
+  @Test
+  void aWildcardOutlastsARestoreThoughAnotherOrderComesFirst() {
+    Runnable backup = earth.copyDisk(folder);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.crew.earth.")));
+    sea.run(70_000);
+    restore(backup);
+    earth.order(new FeedCommand.Hide(MEDICAL));
+    meet();
+
+    assertThat(hidden()).hasSameElementsAs(Archipelago.patterns("*.crew.earth.", "medical.earth."));
+  }
+
+  @Test
+  @KnownBug("hide-that-never-left")
+  void aHideInABlackoutOutlastsARestore() {
+    Runnable backup = earth.copyDisk(folder);
+    sea.network.lost = _ -> true;
+    hide();
+    restoreAgain(backup);
+
+    assertThat(hidden()).as("hide-that-never-left").isEqualTo(MEDICAL);
+  }
+
+  @Test
+  void noEpochIsOfferedWhileACatalogMayHaveForgottenMembers() {
+    Name catalog = Name.of("catalog.test.");
+    earth.restoreClosed();
+    earth.replica.entry(() -> earth.suffixes.setUnread(catalog, true));
+    meet();
+    resume();
+    assertThat(mars.feeds.awaitsAdoption("earth")).isFalse();
+    assertThat(earth.replica.state.alarms().active())
+        .anyMatch(alarm -> alarm.cause().contains("rewind catalog.test."));
+
+    earth.replica.entry(() -> earth.suffixes.setUnread(catalog, false));
+    sea.run(70_000);
+    assertThat(mars.feeds.awaitsAdoption("earth")).isTrue();
   }
 
   private Island formAgain() {

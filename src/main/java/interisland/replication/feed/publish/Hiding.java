@@ -1,15 +1,15 @@
 package interisland.replication.feed.publish;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.LocalApexes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
@@ -76,6 +76,7 @@ public final class Hiding {
     boolean differs = !before.equals(registry.get().settings.hidden);
     if (differs) {
       record(before);
+      new SealedHides(context, registry.get()).changed();
       announceAbsent(old);
     }
     return differs;
@@ -157,14 +158,20 @@ public final class Hiding {
    * Hides the zones whose order to hide was lost. If they are too many for patterns, it closes
    * their suffixes.
    */
-  public void hideAgain(List<Name> apexes) {
-    if (!inherit(apexes.stream().map(ZonePattern::new).toList(), _ -> false)) {
-      apexes.forEach(new Partings(context, registry.get())::dropTail);
-      apexes.stream()
-          .map(apex -> requireNonNull(registry.get().topology().deeds().of(apex)).suffix())
-          .distinct()
+  public void hideAgain(List<ZonePattern> patterns) {
+    if (!inherit(patterns, _ -> false)) {
+      List.copyOf(registry.get().own().tails.all().keySet()).stream()
+          .filter(new Choice(patterns)::matches)
+          .forEach(new Partings(context, registry.get())::dropTail);
+      context.suffixes().all().stream()
+          .filter(suffix -> patterns.stream().anyMatch(pattern -> reaches(pattern, suffix)))
           .forEach(context.suffixes()::closeAndHoldList);
     }
+  }
+
+  private boolean reaches(ZonePattern pattern, Name suffix) {
+    Deed around = registry.get().topology().deeds().of(pattern.base());
+    return pattern.matches(suffix) || (around != null && around.suffix().equals(suffix));
   }
 
   /**

@@ -340,7 +340,7 @@ public final class Claims {
 
   private Claim.State ownState(Name name) {
     if (!context.suffixes().mayLackCuts()) {
-      return Claim.State.LISTED;
+      return context.directory().mayLackSites() ? Claim.State.VOUCHED : Claim.State.LISTED;
     }
     return context.suffixes().areCutsVouchedFor(name) ? Claim.State.VOUCHED : Claim.State.UNCHARTED;
   }

@@ -124,6 +124,7 @@ public record LostHides(Context context, Registry registry) {
 
   /** At a subscriber: tells an origin that has begun anew what it hid, and has not listed since. */
   public void report(Feed feed) {
+    new SealedHides(context, registry).giveBack(feed.origin);
     List<Control.HiddenZone> hidden = new ArrayList<>();
     byte[] table = FeedTable.LAST_NUMBERS.key(feed.origin).toBytes();
     Page.walk(
@@ -156,6 +157,7 @@ public record LostHides(Context context, Registry registry) {
   public void restoring() {
     Feed own = registry.own();
     registry.settings.restoredBeats.put(own.epoch(), own.heartbeat.signed().number());
+    registry.settings.restoredHideOrders.put(own.epoch(), registry.settings.hideOrders);
     for (Listing listing : own.catalog.all()) {
       byte[] key =
           FeedTable.RESTORED_NUMBERS
@@ -178,12 +180,13 @@ public record LostHides(Context context, Registry registry) {
         tellOfRestored(List.of(island), _ -> true);
       }
     }
+    new SealedHides(context, registry).send(List.of(island));
   }
 
   /** At the origin: the zones of a report that must be hidden again. */
   public List<Name> among(String island, Control.SawHidden report) {
     Registry.Settings settings = registry.settings;
-    if (settings.restoredAt == 0 || settings.hidesHeard.contains(island)) {
+    if (!settings.awaitsHidesOf(island)) {
       return List.of();
     }
     context.spendOnZones(report.zones().size());

@@ -83,6 +83,22 @@ public final class Registry {
     /** The islands that have had their say, since the last restore, on which zones were hidden. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedSet<String> hidesHeard = new TreeSet<>();
+
+    /** How often the hidden patterns have changed. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public long hideOrders;
+
+    /** By each epoch that was restored from, that count in its backup. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Long, Long> restoredHideOrders = new TreeMap<>();
+
+    /** The ids of the keys that last sealed the hidden patterns for all subscribers. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public int hidesSealedWith;
+
+    boolean awaitsHidesOf(String island) {
+      return restoredAt != 0 && !hidesHeard.contains(island);
+    }
   }
 
   /** A session that a restore or a founding ended, of which its island has not been told. */
@@ -237,13 +253,28 @@ public final class Registry {
     reconciled = null;
   }
 
+  /**
+   * Whether a restore may have lost an order to hide this pattern: it is under an own suffix, is
+   * not hidden, and has not been published since.
+   */
+  public boolean mayHaveLostHide(ZonePattern pattern) {
+    return context.suffixes().wasRestored()
+        && !settings.hidden.contains(pattern)
+        && !settings.published.containsKey(pattern.toString())
+        && mayHide(pattern);
+  }
+
+  public boolean mayHide(ZonePattern pattern) {
+    return topology().byOrigin(List.of(pattern)).containsKey(context.island());
+  }
+
   @SuppressWarnings("ReferenceEquality") // as in topology()
   public void reconcile(Replicas replicas) {
     if (reconciled != topology().federation
-        || awaitedJoins != context.directory().awaitsJoins()
+        || awaitedJoins != context.directory().mayLackSites()
         || answers != context.directory().answered().size()) {
       answers = context.directory().answered().size();
-      awaitedJoins = context.directory().awaitsJoins();
+      awaitedJoins = context.directory().mayLackSites();
       claims.reviewSoon();
     }
     claims.review(replicas, serving);

@@ -37,6 +37,8 @@ public record Control(String origin, long session, Body body) {
   private static final int HID = 24;
   private static final int SAW_HIDDEN = 25;
   private static final int DROPPED = 26;
+  private static final int KEEP_SEALED = 27;
+  private static final int KEPT_SEALED = 28;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
@@ -138,6 +140,12 @@ public record Control(String origin, long session, Body body) {
 
   /** To an origin that has begun anew, in no session: the zones that it had hidden. */
   public record SawHidden(List<HiddenZone> zones) implements Body {}
+
+  /** From the origin, in no session: its hidden patterns, which only it can read. */
+  public record KeepSealed(byte[] sealed) implements Body {}
+
+  /** To an origin that has begun anew, in no session: its last {@link KeepSealed}. */
+  public record KeptSealed(byte[] sealed) implements Body {}
 
   /** A zone, and the heartbeat at which it was hidden. */
   public record HiddenZone(Name apex, long epoch, long beat) {}
@@ -315,6 +323,8 @@ public record Control(String origin, long session, Body body) {
         saw.zones()
             .forEach(each -> table.sized(each.apex.wire()).varint(each.epoch).varint(each.beat));
       }
+      case KeepSealed keep -> table.u8(KEEP_SEALED).sized(keep.sealed());
+      case KeptSealed kept -> table.u8(KEPT_SEALED).sized(kept.sealed());
       case Doubted doubted -> writeVersions(table.u8(DOUBTED), doubted.versions());
       case Judged judged -> {
         writeVersions(table.u8(JUDGED), judged.known());
@@ -395,6 +405,8 @@ public record Control(String origin, long session, Body body) {
                   in,
                   MAX_POSITIONS,
                   () -> new HiddenZone(Name.fromWire(in.sized()), in.varint(), number(in))));
+      case KEEP_SEALED -> new KeepSealed(in.sized());
+      case KEPT_SEALED -> new KeptSealed(in.sized());
       case DOUBTED -> new Doubted(versions(in));
       case JUDGED -> new Judged(versions(in), versions(in));
       case ASK_TAILS -> new AskTails(places(in));
