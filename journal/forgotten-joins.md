@@ -38,6 +38,6 @@ That reply began with a restored epoch whose first byte equals the tag of a late
 
 ## What is left
 
-- A backup that shows no fleet cannot tell that one came later. Making every restored island wait for its neighbours would end the promise that `resume` needs no link.
+- A backup that shows no fleet cannot tell that one came later. Making every restored island wait for its neighbours would end the promise that `resume` needs no link. [A narrower rule](bugs/restore_denies_first_site.md) came later.
 - If no keeper got a join, it is lost with the disks.
 - The seeded federations have no fleet, so only `UnknownSitesTest` and `ExcerptTest` reach this code.

@@ -59,7 +59,7 @@ The rows below were first argued to have no fix.
 
 ## After a restore
 
-These arguments are about 0.6. They come from reading, and no independent check has tried them.
+These arguments are about 0.6, and come from reading. [Several were later overcome, and others tried](leads-of-restores.md).
 
 | case | why no whole fix exists | what a fix would give up |
 |---|---|---|

@@ -11,3 +11,5 @@
 **Test.** `EarlierLifeTest.aNeighboursSerialFromBeforeTheBackupMovesNothing`. Without the fix, the check of Earth's serial fails.
 
 **Cost.** One row for each own zone. Serials are still all that is compared, so a neighbour that is half the range or more from the backup's serial is misjudged: one that far ahead brings no leap, and one that far behind can. A rebuilding has no backup, so it still compares with the present serial alone. Sending each head's epoch and sequence would tell these apart after a restore. That was not tried.
+
+**A later fix (KW30, in part).** A told serial of the backup's epoch, or an earlier one, is taken for an old one if it is the smaller number and looks over 1,000 million newer (`RestorationTest.aNeighbourHalfTheCircleBehindTheBackupMovesNothing`). A void backup whose zone then wrapped by that much gets no leap.

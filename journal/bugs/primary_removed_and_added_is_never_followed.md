@@ -1,6 +1,6 @@
 # After `primary remove` and `primary add`, a restored island never follows the zone again
 
-Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. **Open; a fix was undone.**
+Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. A first fix was undone, and [a second](#the-fix) holds for unsigned zones.
 
 **How it showed.** At an island that was once restored, `primary remove` raised a zone's serial by 100 million and did not say so. The same `primary add` then failed under `primary-behind` (X1). `--drop` does not help. The ways out are `rewind`, which shows an older serial, or a jump of the primary's serial.
 
@@ -27,3 +27,19 @@ The bug itself raises an alarm and has a cure, so the leap at the order is back.
 ## What an independent check then tried
 
 An independent check took a zone over after a restore. The order printed the serial that hosts then got.
+
+## The fix
+
+The leap stays, but no longer counts against a primary. The island notes the serials that each leap passes over. A primary among them is judged as if there had been no leap, and if it is followed, its serials are raised by the leap. That also frees a `primary add` that is repeated after a plain restore or a rebuilding.
+
+| option | verdict |
+|---|---|
+| Shift any primary that is behind by at most the leap | A primary with an export from after the leap, but before the last updates, would replace those updates. So its serial must also lie below the leap's end. |
+| Shift for good | A zone could never be signed again. So the shift ends when the primary passes the zone's serial, or at `rewind`. |
+| End it during the comparison after a restore too | The lost life may have shifted that very serial. |
+
+**Tests.** `ShiftTest`, and `CeilingsTest.aRestoresLeapDoesNotCountAgainstAPrimaryButAnUpdateDoes`. The script had never given `resume`, so it could not pass. It now does, and also checks the serial.
+
+**Cost.** Such a zone has its primary's records but not its serials, against the letter of X1. No serial that hosts may see is also the primary's. Its first copy is transferred twice.
+
+**What is left.** A signed zone still waits under `primary-behind`. By reading, so does one whose leap came with a `zone add` after the restore, and one that has had two restores with `--replace` before the order is repeated.

@@ -12,7 +12,7 @@ Script: `replace_ignores_followed_serial`. Found by the independent check of the
 
 **Cost.** Such a takeover needs `rewind`.
 
-It is still open for a restore machine by machine (`@KnownBug` "followed-serial-in-one-folder"). All members must begin alike, and no option carries the mark to the others. A fix left to try is to let `--serial` set a followed zone's floor.
+A restore machine by machine was [mended later](restore_by_machine_strands_repeated_primary.md). The script then passed on any miss, and now needs an answer.
 
 ## What an independent check then tried
 

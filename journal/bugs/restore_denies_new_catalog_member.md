@@ -12,7 +12,7 @@ It has no script. Found by the listing of known bugs (KW26).
 
 **Cost.** Absent and wildcard names of the island miss meanwhile. No link is needed to end that.
 
-Another island that adopts the epoch meanwhile, and holds the parent whole, still denies the member.
+Another island that adopted the epoch meanwhile, and held the parent whole, still denied the member. So no epoch is offered until then, under `awaits-catalog` (`LostHidesTest.noEpochIsOfferedWhileACatalogMayHaveForgottenMembers`). One member that cannot be copied thus holds back all publishing, until `rewind CATALOG`.
 
 ## What an independent check then tried
 

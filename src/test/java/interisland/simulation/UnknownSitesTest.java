@@ -466,6 +466,19 @@ class UnknownSitesTest {
   }
 
   @Test
+  void anOrderThatDoesNotWaitIsNotCalledSavedBesideOneThatIs() {
+    start("hq. yard.", "owner.fleet.");
+    forget("hq", "late.hq.");
+    var orders =
+        List.of(
+            new Resume(List.of(Name.of("hq.")), List.of(), false),
+            new Resume(List.of(Name.of("yard.")), List.of(), true));
+    orders.forEach(each -> order("hq", each));
+
+    assertThat(orders).map(island("hq").suffixes()::isDeferred).containsExactly(true, false);
+  }
+
+  @Test
   void aSavedOrderAdmitsASecondaryWithNoKey() {
     start("hq.", "owner.fleet.");
     var secondary =

@@ -111,9 +111,9 @@ public final class ResumeRoutes implements RouteGroup {
     if (!lost.isEmpty()) {
       var _ = orders.give(new FeedCommand.Hide(lost));
     }
-    List<Name> resumed =
-        orders.give(new Resume(suffixes, names(call, "except"), call.flag("no_wait")));
-    if (call.flag("no_wait")) {
+    Resume order = new Resume(suffixes, names(call, "except"), call.flag("no_wait"));
+    List<Name> resumed = orders.give(order);
+    if (order.noWait()) {
       var _ = orders.give(new DirectoryCommand.NoFirstSite());
     }
     call.json(
@@ -124,7 +124,7 @@ public final class ResumeRoutes implements RouteGroup {
             "waiting",
             orders.read(island.suffixes()::awaiting),
             "deferred",
-            !call.flag("no_wait") && orders.read(island.suffixes()::isResumeDeferred)));
+            orders.read(() -> island.suffixes().isDeferred(order))));
   }
 
   private static List<Name> names(Call call, String parameter) {

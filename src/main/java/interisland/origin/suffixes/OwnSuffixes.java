@@ -171,9 +171,9 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return state.paused || !awaiting().isEmpty();
   }
 
-  /** Whether an order to resume has been taken, and waits for forgotten joins. */
-  public boolean isResumeDeferred() {
-    return state.ordered != null;
+  /** Whether an order that has been taken waits for forgotten joins. */
+  public boolean isDeferred(Resume order) {
+    return state.ordered != null && !order.noWait();
   }
 
   /** Whether the island may have forgotten orders about this name. */

@@ -176,15 +176,19 @@ final class FeedOrders {
     restart(held.feed(), true);
   }
 
-  Feed unconfirmed(String origin) {
+  /** Refuses unless the origin's replicas wait, or will. Gives its feed if that is unconfirmed. */
+  @Nullable Feed unconfirmed(String origin) {
     Feed feed = registry.get().find(origin);
-    if (feed == null
-        || feed.own
-        || !(feed.awaitsRecovery() || context.suffixes().barsReplicasOf(origin))) {
+    if (feed != null && !feed.own && feed.awaitsRecovery()) {
+      return feed;
+    }
+    if (origin.equals(context.island())
+        || !registry.get().topology().isIsland(origin)
+        || !context.suffixes().barsReplicasOf(origin)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT, "no zones of " + origin + " are withheld since a restore");
     }
-    return feed;
+    return null;
   }
 
   Held held(Name apex) {

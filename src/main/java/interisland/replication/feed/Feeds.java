@@ -627,7 +627,7 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.ServeStale(String origin) -> {
         Feed feed = orders.unconfirmed(origin);
         context.suffixes().serveReplicasOf(origin);
-        if (feed.awaitsRecovery()) {
+        if (feed != null) {
           long time = replicas.serveStale(feed);
           listeners.forEach(listener -> listener.servedStale(origin, time));
         }

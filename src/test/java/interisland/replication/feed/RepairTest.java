@@ -141,6 +141,19 @@ class RepairTest {
   }
 
   @Test
+  void serveStaleIsTakenBeforeAnyReplicaIsHere() {
+    Archipelago apart = new Archipelago("earth-mars");
+    var alone = apart.found("mars");
+    alone.restoreClosed();
+
+    alone.order(new FeedCommand.ServeStale("earth"));
+
+    assertThat(alone.suffixes.barsReplicasOf("earth")).isFalse();
+    assertThatThrownBy(() -> alone.order(new FeedCommand.ServeStale("eart")))
+        .hasMessageContaining("no zones of eart");
+  }
+
+  @Test
   void aRestoredIslandInABlackoutSaysSoAndServesStaleOnOrder() {
     assertThatThrownBy(() -> mars.order(new FeedCommand.ServeStale("earth")))
         .hasMessageContaining("no zones of earth are withheld");

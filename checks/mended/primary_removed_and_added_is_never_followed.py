@@ -4,7 +4,7 @@ Wrong: `primary remove` raised the serial by 100 million and did not say so. The
 `primary-behind`, and BIND's new name is NXDOMAIN. `--drop` does not help. Only `rewind`, which shows an older serial,
 or a jump of the serial at BIND does.
 Right: the zone follows BIND again, as it did before b9a75b71. Promise: X1.
-Cause: FollowedZones.detach leaps at once (DeferredLeaps.takeOver), though the island has yet to number a change.
+Cause: the island's own leap counted against the primary.
 With --control there is no restore. Run from the root of a checkout. Exits 1 while the bug is there."""
 import sys
 from rig import *
@@ -27,7 +27,7 @@ def restore(options=""):
     node.kill()
     node.wait()
     print(sh(f"{II} restore earth.backup earth/earth-1.toml --replace {options}"))
-    node = start("earth", EARTH)
+    node = start_and_resume("earth", EARTH)
     assert node.up, "the gateway did not start again"
     assert wait(lambda: order("status").startswith("earth")), "no status"
 
@@ -43,9 +43,11 @@ if not control:
     restore()
 print(order(f"primary add {ZONE} {BIND}"))
 print(order(f"primary remove {ZONE}"))
+shown = serial(EARTH, ZONE)
 print(order(f"primary add {ZONE} {BIND}"))
 add(BIND, "new")
 followed = wait(lambda: ask(EARTH, "new." + ZONE).answer, 15)
 verdict(
-    followed, f"the island is at serial {serial(EARTH, ZONE)}, and BIND at {serial(BIND, ZONE)}"
+    followed and serial(EARTH, ZONE) > shown,
+    f"the island is at serial {serial(EARTH, ZONE)}, and BIND at {serial(BIND, ZONE)}",
 )

@@ -1,0 +1,16 @@
+# A restore or rebuilding published a zone that had never left
+
+It has no script. Found while mending [the hides that a neighbour saw](../lost-hides.md).
+
+**How it showed.** A zone was hidden before it was added. The rebuilt island published it. A restore lost a pattern with `*` likewise.
+
+**Cause.** Neighbours could report only zones that they had once been listed.
+
+**Fix.** Subscribers keep the origin's patterns, padded and sealed with its own key, and give them back ahead of their next session (`SealedHides`). Version 0.4 had such notes, and its bugs came from waiting for them. These can only hide, and nothing waits.
+Publishing only the zones that the operator names was weighed too. It would add a step to every rebuilding, and not help a restore.
+
+**Tests.** `LostHidesTest.soItDoesAZoneThatWasNeverPublished` and `aWildcardOutlastsARestoreThoughAnotherOrderComesFirst`.
+
+**Cost.** About 300 bytes for each subscriber at each order, key change and session, for an island that has hidden anything. Subscribers can tell that it has.
+
+**What is left.** An order that never got out, if the folders are lost too (`@KnownBug` "hide-that-never-left"). Neighbours at 0.5 keep nothing, and a backup from before a key rotation cannot open later notes.
