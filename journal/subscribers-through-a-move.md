@@ -28,9 +28,9 @@ The subscriber's history outlives its replica. Otherwise the tail would be appli
 - A tail crosses a hub's link once for each island that needs it.
 - The new origin keeps one more copy, and all history since, until the last follower has it or is dismissed. An island at 0.5.0 never says that it needs neither.
 
-**What is left.** In these cases a subscriber still takes a later copy. One has a test that is expected to fail: `PartingTest.norDoesAZoneThatLeavesOneIslandTwice`. The others come from reading.
+**What is left.** In these cases a subscriber still takes a later copy. They come from reading.
 
 - [Some rows of moves](bugs/two_moves_skip_serials.md).
-- The new origin is itself a subscriber that is behind, or updates the zone while its suffix is closed.
+- The new origin is itself a subscriber that is behind, or updates the zone before [an operator opens its suffix](bugs/more-moves-skip-serials.md).
 - The new origin retires a key, or all its gateways restart between the zone's first update and the sealing of its first copy.
 - Either origin is restored, or the subscriber or either origin runs 0.5.0.

@@ -1,9 +1,15 @@
-# A name that was deleted while hidden is sent after a move
+# A name that was deleted while hidden was sent after a move
 
-Script: `publish_after_move_sends_deleted_name`, in `checks/known`. It has no id. Found by the independent check of the second mends for moves. It is open.
+Script: `publish_after_move_sends_deleted_name`, in `checks/mended`. It has no id. Found by the independent check of the second mends for moves.
 
-**How it shows.** A zone gets a private name, moves and is hidden. Its new island deletes the name and publishes the zone. The old island then sends its tail, with that name, into an absent subscriber's files.
+**How it showed.** A zone got a private name, moved and was hidden. Its new island deleted the name and published the zone. The old island then sent its tail, with that name, into an absent subscriber's files.
 
-**Cause.** Any list that shows the zone clears `Partings.isWithdrawn`.
+**Cause.** Any list that showed the zone cleared `Partings.isWithdrawn`. An old island that never heard of the `hide` sent the tail too.
 
-**Left to try.** Release such a tail only if the new holder can go on from it.
+**Fix.** A tail belongs to a `Strand`, which ends when the zone is listed with other records than it left a list with. The holder's list says where its strand began, and a tail of another is not sent. The same rule replaces the one for own zones.
+
+Comparing the holder's first sequence with the tail's last was judged too weak. After a second move, the first origin cannot see a gap between its tail and the next.
+
+**Test.** `PartingTest.noTailIsSentOfAZoneThatChangedWhileItsNewIslandHidIt`.
+
+**Cost.** Eight bytes in a list for each first copy. A zone that is added from another file, or at a raised serial, gets no tail. A holder that runs 0.5 or has dismissed all followers names no strand, so there a `hide` counts only if it was heard.

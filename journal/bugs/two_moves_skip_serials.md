@@ -14,7 +14,7 @@ Found by the work on [subscribers through a move](../subscribers-through-a-move.
 
 At first the hourly question undid it: the subscriber told the second origin that it needed no tail, as its replica was still the first one's.
 
-A zone that leaves one island twice still skips, as `norDoesAZoneThatLeavesOneIslandTwice` shows. By reading, so does one whose first taker passes it on without a tail, or whose subscriber is cut off only between the moves.
+A zone that leaves one island twice was [mended later](more-moves-skip-serials.md). By reading, a zone still skips if its first taker passes it on without a tail, or if its subscriber is cut off only between the moves.
 
 ## What an independent check then tried
 

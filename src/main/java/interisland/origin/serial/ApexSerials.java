@@ -8,6 +8,8 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.zone.Head;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ final class ApexSerials {
   /** The sequence at which that origin's zone ended, if other islands are to go on from it. */
   long inheritedSequence;
 
+  /** The head that the zone left this island with, if it is to come back unchanged. */
+  @Nullable Head returning;
+
   /** Whether the apex has left this island, so that its line may not have bound it since. */
   boolean movedAway;
 
@@ -70,6 +75,19 @@ final class ApexSerials {
 
   /** Whether any serial may have stood for other records, so that secondaries get no steps. */
   boolean sentWhole;
+
+  /** The head to go on from, if a zone with this digest comes back just as it ended here. */
+  @Nullable Head formerHead(long epoch, byte[] digest) {
+    return returning != null
+            && ending != null
+            && returning.sequence() == ending.sequence()
+            && returning.sequence() == inheritedSequence
+            && inherited != null
+            && returning.epoch() == epoch
+            && Arrays.equals(returning.digest(), digest)
+        ? returning
+        : null;
+  }
 
   static ApexSerials read(Store store, Name apex) {
     byte[] row = store.get(key(apex));

@@ -170,6 +170,11 @@ public final class OwnSerials {
     change(apex, record -> record.inheritedSequence = sequence);
   }
 
+  /** Has the next zone at an apex take up this head of its last stay, if it has those records. */
+  public void expectBack(Name apex, Head head) {
+    change(apex, record -> record.returning = head);
+  }
+
   public long inheritedSequence(Name apex) {
     return ApexSerials.read(store, apex).inheritedSequence;
   }
@@ -189,9 +194,15 @@ public final class OwnSerials {
    * longer be refused.
    */
   public void begin(Ledger.Copy copy, ZoneInfo info, Runnable clearPlace) {
-    long sequence = begin(copy.built().apex(), serialOf(copy.built()));
+    Name apex = copy.built().apex();
+    Head former = ApexSerials.read(store, apex).formerHead(state.epoch(), copy.digest());
+    long sequence = begin(apex, serialOf(copy.built()));
     clearPlace.run();
-    install(copy, info, sequence);
+    if (former == null) {
+      install(copy, info, sequence);
+    } else {
+      ledger.install(copy, info, former);
+    }
   }
 
   /** Begins the serials of a zone that the caller installs. Gives its first sequence. */
@@ -238,6 +249,7 @@ public final class OwnSerials {
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;
+    record.returning = null;
     record.write(store, apex);
     return sequence;
   }

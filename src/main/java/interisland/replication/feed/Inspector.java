@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.move.MoveAlarms;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
@@ -418,7 +419,10 @@ final class Inspector {
         .forEach(
             apex -> {
               long bytes = context.ledger().historyBytes(apex, feed.followers.first(apex));
-              feed.followers.of(apex).forEach(island -> kept.merge(island, bytes, Long::sum));
+              feed.followers.of(apex).stream()
+                  .map(Unreported::answerer)
+                  .distinct()
+                  .forEach(island -> kept.merge(island, bytes, Long::sum));
             });
     kept.values().removeIf(bytes -> bytes <= BACKLOG_ALARM_BYTES);
     kept.forEach(

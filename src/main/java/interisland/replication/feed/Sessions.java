@@ -8,6 +8,7 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.LostHides;
@@ -234,6 +235,9 @@ final class Sessions implements Transport.Reader {
       case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
       case Control.Keeping kept -> tails().answer(from, kept);
       case Control.Unneeded answer -> new Partings(context, registry.get()).unneeded(from, answer);
+      case Control.AskServed question ->
+          new HubQuestions(context, registry.get()).answer(from, question);
+      case Control.Served answer -> new HubQuestions(context, registry.get()).hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.dns.Name;
@@ -13,6 +12,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.wire.Control;
@@ -96,8 +96,9 @@ class PartingTest {
     assertMarsGetsEverySerial(luna);
   }
 
-  @Test
-  void norDoesOneThatHasYetToReportItsSubscriber() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatHasYetToReportItsSubscriber(boolean hubAnswersFirst) {
     sea = new Archipelago("earth-luna", "earth-hub", "hub-mars", "hub-vesta");
     sea.found("hub");
     Island vesta = sea.found("vesta", FARM);
@@ -117,6 +118,12 @@ class PartingTest {
     move(earth, luna);
     edit(luna, 4);
     far.forEach(sea.couriers::release);
+    if (hubAnswersFirst) {
+      sea.run(70_000);
+      cutMarsOff();
+      passAnHour();
+      passAnHour();
+    }
 
     assertMarsGetsEverySerial(luna);
     passAnHour();
@@ -237,7 +244,6 @@ class PartingTest {
   }
 
   @Test
-  @KnownBug("some-moves-skip-serials")
   void norDoesAZoneThatLeavesOneIslandTwice() {
     startAndCutMarsOff();
     move(earth, luna);
@@ -265,6 +271,173 @@ class PartingTest {
     edit(holder, 3);
 
     assertMarsGetsEverySerial(holder);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2 luna 2 earth 2 luna",
+        "2 luna 0 earth 2 titan",
+        "0 luna 0 earth 2 luna",
+        "2 luna 2 earth 0 titan",
+        "1 luna 1 earth 1 luna 1 earth 1 titan",
+        "1 luna 0 titan 1 luna 1 earth"
+      })
+  void norDoesAnyRowOfStays(String editsAndTakers) {
+    startWithTitan();
+    Island holder = earth;
+    String[] words = editsAndTakers.split(" ", -1);
+    for (int i = 0; i < words.length; i += 2) {
+      edit(holder, Integer.parseInt(words[i]));
+      move(holder, sea.islands.get(words[i + 1]));
+      holder = sea.islands.get(words[i + 1]);
+      passAnHour();
+    }
+    edit(holder, 1);
+    hideAndPublish(holder);
+    sea.run(70_000);
+    sea.islands.values().forEach(Island::restart);
+
+    assertMarsGetsEverySerial(holder);
+    passAnHour();
+    assertNothingIsKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPatternThatTheOldIslandHidesAfterwards(boolean publishes) {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    move(earth, luna);
+    earth.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    if (publishes) {
+      earth.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
+    }
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void norDoUpdatesWhileTheSuffixIsClosedForWantOfPapers() {
+    updateAtLunaBeforeThePapers();
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    luna.restart();
+
+    assertMarsGetsEverySerial(luna);
+    assertNothingIsKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butAnOrderPublishesOnlyWhatTheZoneThenHas(boolean hides) {
+    updateAtLunaBeforeThePapers();
+    if (hides) {
+      luna.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+      luna.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
+    } else {
+      luna.order(new FeedCommand.Open(List.of(APEX)));
+    }
+    sea.couriers.release("luna");
+    reconnect();
+
+    sea.awaitEqual(FARM, luna, mars);
+    assertThat(mars.ledger.oldestSequence(APEX)).isEqualTo(luna.zone(FARM).head().sequence());
+  }
+
+  private void updateAtLunaBeforeThePapers() {
+    startAndCutMarsOff();
+    sea.couriers.holdUp("luna");
+    offer("luna");
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    Zone export = earth.zone(FARM);
+    luna.replica.entry(() -> luna.install(export));
+    edit(luna, 5);
+    assertThat(luna.suffixes.isClosed(APEX)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, luna", "false, luna", "true, titan", "false, earth"})
+  void noTailIsSentOfAZoneThatChangedWhileItsNewIslandHidIt(boolean heard, String holder) {
+    startWithTitan();
+    edit(earth, 5);
+    move(earth, luna);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.run(heard ? 70_000 : 0);
+    luna.edit(FARM);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+    edit(luna, 2);
+    if (!holder.equals("luna")) {
+      move(luna, sea.islands.get(holder));
+    }
+    earth.restart();
+    askEarthForTheTail();
+
+    assertMarsIsSentNoTail("earth");
+    sea.awaitEqual(FARM, sea.islands.get(holder), mars);
+    passAnHour();
+    assertNothingIsKept();
+  }
+
+  private void askEarthForTheTail() {
+    Control question =
+        new Control("earth", 0, new Control.AskTails(List.of(Control.Place.inTail(APEX, 0))));
+    mars.replica.entry(
+        () -> mars.transport.send("earth", Transport.Channel.CONTROL, question.encode()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hub, true", "far, true", "hub, false"})
+  void nothingStaysForAnAbsentIslandThatItsHubNeverServed(String itsHub, boolean moves) {
+    startWithPallasBehind(itsHub);
+    edit(earth, 4);
+    if (moves) {
+      move(earth, luna);
+    } else {
+      hideAndPublish(earth);
+    }
+
+    assertMarsGetsEverySerial(moves ? luna : earth);
+    passAnHour();
+    assertNothingIsKept();
+  }
+
+  @Test
+  void aHubsAnswerDoesNotUndoADismissal() {
+    startWithPallasBehind("hub");
+    edit(earth, 4);
+    move(earth, luna);
+    earth.order(new FeedCommand.Dismiss("mars"));
+    luna.order(new FeedCommand.Dismiss("mars"));
+
+    passAnHour();
+
+    assertNothingIsKept();
+  }
+
+  /** Pallas never runs. */
+  private void startWithPallasBehind(String itsHub) {
+    sea = new Archipelago("earth-luna", "earth-hub", "hub-far", "far-mars", itsHub + "-pallas");
+    sea.found("hub");
+    sea.found("far");
+    foundAndCutMarsOff();
+  }
+
+  @Test
+  void papersHaveRoomForAThousandFollowersOfEachOfManyZones() {
+    List<String> islands = IntStream.range(1000, 2000).mapToObj(i -> "outpost-" + i).toList();
+    List<FollowerTable.Followed> zones =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                i ->
+                    new FollowerTable.Followed(
+                        Name.of("z" + i + "." + FARM), i, null, islands.subList(i % 7, 1000)))
+            .toList();
+
+    byte[] papers =
+        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null).toBytes();
+
+    assertThat(Papers.read(papers).followed().all()).isEqualTo(zones);
   }
 
   private static void hideAndPublish(Island origin) {
@@ -300,10 +473,7 @@ class PartingTest {
     edit(earth, 5);
     earth.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
     sea.network.sent.clear();
-    Control question =
-        new Control("earth", 0, new Control.AskTails(List.of(Control.Place.inTail(APEX, 0))));
-    mars.replica.entry(
-        () -> mars.transport.send("earth", Transport.Channel.CONTROL, question.encode()));
+    askEarthForTheTail();
 
     reconnect();
 
@@ -403,6 +573,14 @@ class PartingTest {
     assertMarsIsSentNoTail(this::reconnect);
   }
 
+  private void assertMarsIsSentNoTail(String from) {
+    assertMarsIsSentNoTail(
+        () -> {
+          reconnect();
+          sea.network.sent.removeIf(sent -> !sent.from().equals(from));
+        });
+  }
+
   private void assertMarsIsSentNoTail(Runnable reconnection) {
     sea.network.sent.clear();
     reconnection.run();
@@ -494,7 +672,7 @@ class PartingTest {
             true,
             earlier.hidden(),
             earlier.apexes(),
-            List.of(new Papers.Followed(APEX, 7, List.of("mars"))),
+            FollowerTable.of(List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars")))),
             List.of(new ZoneSettings(APEX, 8000, true, true)));
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);

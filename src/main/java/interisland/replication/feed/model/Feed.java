@@ -302,8 +302,9 @@ public final class Feed {
   }
 
   /**
-   * The islands that hold an own zone whole or are its followers, each with the sequence after
-   * which it may lack transactions. A hub may have given it to any island behind it.
+   * The islands that hold a zone whole from us or are its followers, each with the sequence after
+   * which it may lack transactions. A hub may have given it to other islands behind it, for which
+   * one {@link Unreported} stands.
    */
   public SortedMap<String, Long> holders(Name apex, Function<FeedSubscriber, Set<String>> behind) {
     SortedMap<String, Long> holders = new TreeMap<>();
@@ -316,9 +317,14 @@ public final class Feed {
               : subscriber.cursors.get(listing.id());
       if (cursor != null) {
         Map<String, Long> places = new TreeMap<>(cursor.holders(subscriber.island));
-        if (!places.isEmpty()) {
+        if (!places.isEmpty() && !places.keySet().containsAll(behind.apply(subscriber))) {
+          var rest =
+              new Unreported(
+                  subscriber.island, origin, epoch(), heartbeat.signed().number(), List.of());
           long least = Collections.min(places.values());
-          behind.apply(subscriber).forEach(island -> places.putIfAbsent(island, least));
+          places.put(rest.key(), least);
+          // The plan no longer shows that these may ask.
+          subscriber.state.formerlyBehind.forEach(island -> places.putIfAbsent(island, least));
         }
         places.forEach((island, sequence) -> holders.merge(island, sequence, Math::min));
       }

@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * while contacts roll. The state loop owns it.
  */
 public final class FeedTopology {
+  private static final int TREES_KEPT = 4;
+
   private record Reach(long lightMs, String party) {}
 
   public final Federation federation;
@@ -48,10 +52,8 @@ public final class FeedTopology {
   private final Map<String, String> upstreams = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
 
-  /** For the origin last asked about: by island, the islands that take the feed from it. */
-  private Map<String, List<String>> tree = Map.of();
-
-  private @Nullable String treeOrigin;
+  /** For the origins last asked about: by island, the islands that take the feed from it. */
+  private final SequencedMap<String, Map<String, List<String>>> trees = new LinkedHashMap<>();
 
   public FeedTopology(Federation federation, Routes routes, String self) {
     this.federation = federation;
@@ -181,12 +183,15 @@ public final class FeedTopology {
 
   /** The islands whose way to an origin leads through this one. */
   public SortedSet<String> behind(String origin, String hub) {
-    if (!origin.equals(treeOrigin)) {
-      treeOrigin = origin;
-      tree =
-          islands.stream()
-              .filter(island -> !island.equals(origin))
-              .collect(Collectors.groupingBy(island -> upstream(origin, island)));
+    Map<String, List<String>> tree =
+        trees.computeIfAbsent(
+            origin,
+            _ ->
+                islands.stream()
+                    .filter(island -> !island.equals(origin))
+                    .collect(Collectors.groupingBy(island -> upstream(origin, island))));
+    if (trees.size() > TREES_KEPT) {
+      trees.pollFirstEntry();
     }
     NavigableSet<String> behind = new TreeSet<>();
     for (Deque<String> left = new ArrayDeque<>(List.of(hub)); !left.isEmpty(); ) {

@@ -9,11 +9,15 @@ import interisland.federation.Title;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.ZoneSettings;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Listing;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -138,8 +142,8 @@ public record Giving(Context context, Registry registry) {
         .toList();
   }
 
-  private List<Papers.Followed> followed(OwnSerials serials, List<Papers.Apex> apexes) {
-    List<Papers.Followed> followed = new ArrayList<>();
+  private FollowerTable followed(OwnSerials serials, List<Papers.Apex> apexes) {
+    List<FollowerTable.Followed> followed = new ArrayList<>();
     for (Papers.Apex apex : apexes) {
       Zone zone = context.zone(apex.name());
       List<String> islands = List.copyOf(registry.holders(apex.name()).keySet());
@@ -148,10 +152,19 @@ public record Giving(Context context, Registry registry) {
             zone != null && isCurrent(zone)
                 ? zone.head().sequence()
                 : serials.inheritedSequence(apex.name());
-        followed.add(new Papers.Followed(apex.name(), sequence, islands));
+        followed.add(
+            new FollowerTable.Followed(apex.name(), sequence, strand(apex.name()), islands));
       }
     }
-    return followed;
+    return FollowerTable.of(followed);
+  }
+
+  private @Nullable Strand strand(Name apex) {
+    Feed own = registry.own();
+    Listing listing = own.catalog.get(apex);
+    Zone listed = listing == null ? null : own.held(listing.id());
+    Strand strand = own.followers.strand(apex);
+    return listed == null ? strand : Strand.leaving(strand, listed.head().digest());
   }
 
   /**

@@ -11,13 +11,19 @@ import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
+import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.registry.UnopenedZones;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.state.Followers;
+import interisland.replication.feed.state.Strand;
+import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -116,7 +122,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
           .forEach(apex -> await(apex, settings.get(apex.name()), unchecked));
-      List<Papers.Followed> followed = Objects.requireNonNullElse(papers.followed(), List.of());
+      FollowerTable named = papers.followed();
+      List<FollowerTable.Followed> followed = named == null ? List.of() : named.all();
       dropUnnamedFollowers(deed, followed);
       followed.stream()
           .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
@@ -139,7 +146,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   }
 
   /** A zone that was listed ahead of its papers took every island for a follower. */
-  private void dropUnnamedFollowers(Deed deed, List<Papers.Followed> followed) {
+  private void dropUnnamedFollowers(Deed deed, List<FollowerTable.Followed> followed) {
     Map<Name, List<String>> named = new HashMap<>();
     followed.forEach(each -> named.put(each.apex(), each.islands()));
     Followers followers = registry.own().followers;
@@ -153,24 +160,32 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     }
   }
 
-  /** Has an awaited zone go on from the giver's sequence, for the islands that held it whole. */
-  private void expectFollowers(Papers.Followed zone) {
-    if (registry.tenures.awaited().containsKey(zone.apex())
+  /** Has a zone go on from the giver's last version, for the islands that held it whole. */
+  private void expectFollowers(FollowerTable.Followed zone) {
+    Name apex = zone.apex();
+    Followers followers = registry.own().followers;
+    List<String> islands =
+        zone.islands().stream()
+            .flatMap(key -> new HubQuestions(context, registry).resolveOwn(apex, key).stream())
+            .filter(
+                key ->
+                    !context.island().equals(key)
+                        && (Unreported.of(key) != null || registry.topology().isIsland(key)))
+            .toList();
+    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
+    if (registry.tenures.awaited().containsKey(apex)
         && zone.sequence() >= 0
         && zone.sequence() < Catalog.MAX_NUMBER / 2) {
-      new OwnSerials(context.replica(), context.ledger())
-          .inheritSequence(zone.apex(), zone.sequence());
-      registry
-          .own()
-          .followers
-          .set(
-              zone.apex(),
-              Cursor.NONE,
-              zone.islands().stream()
-                  .filter(
-                      island ->
-                          !context.island().equals(island) && registry.topology().isIsland(island))
-                  .toList());
+      OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+      serials.inheritSequence(apex, zone.sequence());
+      Tails.Tail tail = registry.own().tails.all().get(apex);
+      if (tail != null) {
+        serials.expectBack(apex, tail.head());
+      }
+      followers.set(apex, Cursor.NONE, islands, zone.strand());
+    } else if (start != null && !context.suffixes().isClosed(apex)) {
+      followers.set(
+          apex, start.sequence(), islands, Strand.entering(zone.strand(), start.digest()));
     }
   }
 

@@ -60,6 +60,7 @@ public final class Hiding {
         if (listing != null && registry.get().isHidden(apex)) {
           delisted.add(listing.id());
         }
+        registry.get().tenures.unopened.forget(apex);
         follow(apex);
       }
     }
@@ -68,9 +69,7 @@ public final class Hiding {
       tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).forEach(this::follow);
       tenures.changed();
     }
-    List.copyOf(own.tails.all().keySet()).stream()
-        .filter(apex -> differs(old, apex))
-        .forEach(new Partings(context, registry.get())::hiddenOrPublished);
+
     publisher.finishEntry(own);
     new LostHides(context, registry.get()).announce(delisted, old);
     boolean differs = !before.equals(registry.get().settings.hidden);

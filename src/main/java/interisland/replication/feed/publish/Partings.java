@@ -8,7 +8,9 @@ import interisland.federation.Deeds;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FirstVersion;
+import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
@@ -18,14 +20,18 @@ import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +64,7 @@ public record Partings(Context context, Registry registry) {
     for (Listing listing : change.listed()) {
       if (own.catalog.get(listing.id()) == null
           && registry.tenures.isAheadOfPapers(listing.apex())) {
+        registry.tenures.unopened.forget(listing.apex());
         own.followers.set(listing.apex(), Cursor.NONE, otherIslands());
       }
       Tails.Tail tail = own.tails.all().get(listing.apex());
@@ -79,30 +86,12 @@ public record Partings(Context context, Registry registry) {
       Zone zone = own.held(id);
       if (zone != null && context.isHeldByDeed(zone) && !replaced.contains(apex)) {
         SortedMap<String, Long> holders = registry.holders(apex);
-        own.followers.set(apex, Cursor.NONE, holders.keySet());
-        keepTail(zone, holders);
-      } else {
+        Strand strand = Strand.leaving(own.followers.strand(apex), zone.head().digest());
+        own.followers.set(apex, Cursor.NONE, holders.keySet(), strand);
+        keepTail(zone, strand, holders);
+      } else if (!own.catalog.require(id).hasMoved()) {
         own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
       }
-    }
-  }
-
-  /**
-   * Call it when a zone that has a tail is hidden or published. Unless the zone is still ours, and
-   * just as the tail leaves it, the tail may hold what the operator meant to keep back.
-   */
-  void hiddenOrPublished(Name apex) {
-    Listing listing = registry.own().catalog.get(apex);
-    if (listing != null && !listing.hasMoved()) {
-      return; // all of it was published, and the next heartbeat extends the tail
-    }
-
-    Zone zone = context.zone(apex);
-    if (zone == null
-        || !isOurs(apex)
-        || zone.head().sequence() != requireNonNull(registry.own().tails.all().get(apex)).last()
-        || !new TailSteps(context).leadsTo(zone)) {
-      dropTail(apex);
     }
   }
 
@@ -112,22 +101,44 @@ public record Partings(Context context, Registry registry) {
     return tail.taker() != null && old != null && old.hasMoved();
   }
 
-  private List<String> otherIslands() {
+  List<String> otherIslands() {
     return registry.topology().federation.parties().stream()
         .map(Party::name)
         .filter(name -> registry.topology().isIsland(name) && !name.equals(context.island()))
         .toList();
   }
 
-  private void keepTail(Zone zone, SortedMap<String, Long> holders) {
+  private void keepTail(Zone zone, Strand strand, SortedMap<String, Long> holders) {
+    Tails.Tail old = registry.own().tails.all().get(zone.apex());
+    if (old != null && (old.withdrawn() || !old.strand().goesOnIn(strand.began()))) {
+      dropTail(zone.apex());
+    }
     long oldest = context.ledger().oldestSequence(zone.apex());
     long last = zone.head().sequence();
     String taker = registry.tenures.taker(zone.apex());
     // After a move, an island that lacks nothing here may have to be sent on to the taker's tail.
     holders.values().removeIf(sequence -> taker == null && Math.max(oldest, sequence) >= last);
     if (!holders.isEmpty()) {
-      new TailSteps(context).copy(zone, Math.max(oldest, Collections.min(holders.values())));
-      registry.own().tails.extend(zone.apex(), last, holders.keySet(), taker);
+      long from = Math.clamp(Collections.min(holders.values()), oldest, last);
+      noteBreak(zone.apex(), from);
+      new TailSteps(context).copy(zone, from);
+      registry.own().tails.extend(zone.apex(), zone.head(), strand, holders.keySet(), taker);
+    }
+  }
+
+  /** Notes how a tail that ended in a move leads to the transactions after this sequence. */
+  private void noteBreak(Name apex, long from) {
+    Tails tails = registry.own().tails;
+    Tails.Tail old = tails.all().get(apex);
+    String taker = old == null ? null : old.taker();
+    if (old == null || taker == null) {
+      return;
+    }
+    Head start = context.ledger().headAt(apex, from);
+    if (from > old.last() && !Arrays.equals(start.digest(), old.head().digest())) {
+      tails.noteBreak(apex, taker);
+    } else if (!start.equals(old.head())) {
+      dropTail(apex); // the zone came back ahead of its papers, and is numbered afresh
     }
   }
 
@@ -138,22 +149,32 @@ public record Partings(Context context, Registry registry) {
       if (listing.shape().whole()
           && own.followers.first(apex) == Cursor.NONE
           && !own.followers.of(apex).isEmpty()) {
-        own.followers.set(apex, listing.sequence(), own.followers.of(apex));
+        byte[] digest = requireNonNull(context.zone(apex)).head().digest();
+        own.followers.set(
+            apex,
+            listing.sequence(),
+            own.followers.of(apex),
+            Strand.entering(own.followers.strand(apex), digest));
         FirstVersion.note(own, apex);
       }
+      registry.tenures.unopened.listed(own, listing);
     }
     noteWithdrawals();
-    Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>());
+    Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     kept()
         .forEach(
             place ->
                 (place.id() == Control.Place.UNLISTED ? told.tails() : told.firstCopies())
                     .put(place.apex(), place.sequence()));
+    told.firstCopies()
+        .keySet()
+        .forEach(
+            apex -> told.strands().put(apex, requireNonNull(own.followers.strand(apex)).began()));
     own.heartbeat.noteResumptions(told);
   }
 
   /** The ends of the tails, and the first versions, that other islands may know of. */
-  private List<Control.Place> kept() {
+  List<Control.Place> kept() {
     Feed own = registry.own();
     List<Control.Place> places = new ArrayList<>();
     own.tails
@@ -174,8 +195,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   private boolean mayLeave(Name apex) {
-    return !registry.isHidden(apex)
-        && !isWithdrawn(apex)
+    return !isWithdrawn(apex)
         && (!isOurs(apex)
             || (registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)));
   }
@@ -186,18 +206,31 @@ public record Partings(Context context, Registry registry) {
     List.copyOf(tails.all().keySet()).forEach(apex -> tails.noteWithdrawn(apex, isWithdrawn(apex)));
   }
 
-  /** A zone that another island has withdrawn stays so until a list shows it. */
+  /**
+   * Whether a tail may hold what an operator meant to keep back. That is so once its zone is hidden
+   * or removed at any island, until it is published on the tail's own {@link Strand}.
+   */
   private boolean isWithdrawn(Name apex) {
-    boolean was = requireNonNull(registry.own().tails.all().get(apex)).withdrawn();
-    if (isOurs(apex)) {
-      Listing listing = registry.own().catalog.get(apex);
-      return was && (listing == null || listing.hasMoved());
+    Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
+    if (!isPublished(apex)) {
+      return tail.withdrawn() || registry.isHidden(apex) || abroad(apex) == Abroad.WITHDRAWN;
     }
-    return switch (abroad(apex)) {
-      case PUBLISHED -> false;
-      case WITHDRAWN -> true;
-      case ON_ITS_WAY, UNTOLD -> was;
-    };
+    Long began = publishedStrand(apex);
+    return began == null ? tail.withdrawn() : !tail.strand().goesOnIn(began);
+  }
+
+  private boolean isPublished(Name apex) {
+    Listing listing = registry.own().catalog.get(apex);
+    return isOurs(apex) ? listing != null && !listing.hasMoved() : abroad(apex) == Abroad.PUBLISHED;
+  }
+
+  /** Where a published zone's strand began, or null if its holder keeps nothing for followers. */
+  private @Nullable Long publishedStrand(Name apex) {
+    if (isOurs(apex)) {
+      Strand strand = registry.own().followers.strand(apex);
+      return strand == null ? null : strand.began();
+    }
+    return toldBy(registry.tenures.deeds().holder(apex)).strands().get(apex);
   }
 
   /** What a moved zone's new island says of it, as far as its list has come. */
@@ -254,7 +287,11 @@ public record Partings(Context context, Registry registry) {
    */
   boolean holdsListBack(Feed own, String island) {
     return own.tails.all().keySet().stream()
-            .anyMatch(apex -> own.tails.sent(apex, island) != null && registry.isHidden(apex))
+            .anyMatch(
+                apex ->
+                    own.tails.sent(apex, island) != null
+                        && registry.isHidden(apex)
+                        && requireNonNull(own.tails.all().get(apex)).withdrawn())
         && Stream.of(Transport.Channel.CONTROL, SessionStream.QUICK.channel)
             .anyMatch(channel -> isOverdue(island, channel));
   }
@@ -274,7 +311,14 @@ public record Partings(Context context, Registry registry) {
     boolean quiet =
         context.transport().unacknowledgedSince(island, SessionStream.BULK.channel).isEmpty();
     for (Control.Place place : question.places()) {
+      Tails.Tail tail = tails.all().get(place.apex());
+      if (tail != null
+          && !tail.islands().containsKey(island)
+          && Unreported.islands(tail.islands().keySet(), registry.topology()).contains(island)) {
+        tails.noteSent(place.apex(), island, Tails.Sent.UNASKED);
+      }
       Tails.Sent sent = tails.sent(place.apex(), island);
+
       if (sent == null) {
         TailPart.end(place.apex(), place.sequence(), null).send(context, island);
       } else if ((quiet || sent.equals(Tails.Sent.UNASKED))
@@ -295,8 +339,12 @@ public record Partings(Context context, Registry registry) {
       Tails.Sent sent = requireNonNull(tails.sent(apex, island));
       TailPart part = nextPart(apex, sent);
       part.send(context, island);
+
       if (part.isEnd()) {
         tails.endSending(apex, island);
+        if (part.onward() != null && part.after() < requireNonNull(tails.all().get(apex)).last()) {
+          tails.noteSent(apex, island, Tails.Sent.UNASKED); // it will be sent back for the rest
+        }
       } else {
         tails.noteSent(
             apex,
@@ -314,23 +362,37 @@ public record Partings(Context context, Registry registry) {
       return TailPart.end(apex, sent.sequence(), null);
     }
     Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
-    Feed next = takersFeed(tail);
-    return next != null && sent.sequence() == tail.last() && reach(apex, tail) > tail.last()
-        ? TailPart.end(apex, tail.last(), new TailPart.Onward(next.origin, next.epoch()))
-        : new TailSteps(context).next(apex, sent);
+    long at = sent.sequence();
+    String next = at == tail.last() ? tail.taker() : tail.breaks().get(at);
+    if (next != null && endOfTailAt(next, apex) > at) {
+      return TailPart.end(
+          apex, at, new TailPart.Onward(next, requireNonNull(registry.feeds.get(next)).epoch()));
+    }
+    return new TailSteps(context).next(apex, sent);
   }
 
   /** The sequence that a tail leads to, with those that the zone's later origins keep. */
   private long reach(Name apex, Tails.Tail tail) {
-    Feed next = takersFeed(tail);
-    return next == null
-        ? tail.last()
-        : Math.max(tail.last(), next.heartbeat.resumptions().tails().getOrDefault(apex, 0L));
+    return Math.max(tail.last(), endOfTailAt(tail.taker(), apex));
   }
 
-  private @Nullable Feed takersFeed(Tails.Tail tail) {
-    String taker = tail.taker();
-    return taker != null && registry.topology().isIsland(taker) ? registry.feeds.get(taker) : null;
+  /**
+   * Where another island's tail leads, or 0 if its list has none. That list may be from before
+   * later moves, so the present holder's counts too.
+   */
+  private long endOfTailAt(@Nullable String island, Name apex) {
+    Long end = toldBy(island).tails().get(apex);
+    String holder = registry.tenures.deeds().holder(apex);
+    if (end == null || Objects.equals(island, holder)) {
+      return end == null ? 0 : end;
+    }
+    return Math.max(end, toldBy(holder).firstCopies().getOrDefault(apex, 0L));
+  }
+
+  private Resumptions toldBy(@Nullable String island) {
+    Feed feed =
+        island != null && registry.topology().isIsland(island) ? registry.feeds.get(island) : null;
+    return feed == null || feed.own ? Resumptions.NONE : feed.heartbeat.resumptions();
   }
 
   public void unneeded(String island, Control.Unneeded answer) {
@@ -358,7 +420,11 @@ public record Partings(Context context, Registry registry) {
 
   /** Returns whether anything was kept for the island. */
   public boolean dismiss(String island) {
-    return drop((_, each) -> each.equals(island));
+    boolean kept = drop((_, each) -> Unreported.answerer(each).equals(island));
+    if (kept) {
+      new HubQuestions(context, registry).exclude(island);
+    }
+    return kept;
   }
 
   /** Once an hour, drops what can serve nobody, and asks each island if it still needs the rest. */
@@ -374,19 +440,33 @@ public record Partings(Context context, Registry registry) {
     own.followers.zones().stream()
         .filter(apex -> !isHereOrAwaited(apex))
         .forEach(apex -> own.followers.set(apex, Cursor.NONE, List.of()));
-    var _ =
-        drop(
-            (apex, island) ->
-                !registry.topology().isIsland(island) || (isOurs(apex) && !isHereOrAwaited(apex)));
+    new HubQuestions(context, registry).giveUpRemovedHubs();
+    List.copyOf(own.tails.all().keySet()).stream()
+        .filter(this::isSuperseded)
+        .forEach(this::dropTail);
+    var _ = drop((_, island) -> !registry.topology().isIsland(Unreported.answerer(island)));
+    ask(kept(), _ -> true);
+  }
+
+  private boolean isSuperseded(Name apex) {
+    return (isOurs(apex) && !isHereOrAwaited(apex)) || (isPublished(apex) && isWithdrawn(apex));
+  }
+
+  /** Asks the chosen islands if they still need these places, and the chosen hubs who else may. */
+  void ask(List<Control.Place> kept, Predicate<String> chosen) {
+    long now = context.replica().time();
+    Feed own = registry.own();
     SortedMap<String, List<Control.Place>> byIsland = new TreeMap<>();
-    for (Control.Place place : kept()) {
+    for (Control.Place place : kept) {
       (place.id() == Control.Place.UNLISTED
               ? requireNonNull(own.tails.all().get(place.apex())).islands().keySet()
               : own.followers.of(place.apex()))
           .forEach(island -> byIsland.computeIfAbsent(island, _ -> new ArrayList<>()).add(place));
     }
+    byIsland.keySet().removeIf(chosen.negate());
     byIsland.forEach(
-        (island, places) -> {
+        (key, places) -> {
+          String island = Unreported.answerer(key);
           // Questions would otherwise pile up through a blackout.
           if (now
                   - context
@@ -394,7 +474,14 @@ public record Partings(Context context, Registry registry) {
                       .unacknowledgedSince(island, Transport.Channel.CONTROL)
                       .orElse(now)
               < REVIEW_MS) {
-            context.send(island, own.origin, places.stream(), Control.Keeping::new);
+            context.send(
+                island,
+                own.origin,
+                places.stream(),
+                some ->
+                    key.equals(island)
+                        ? new Control.Keeping(some)
+                        : new Control.AskServed(key, some));
           }
         });
   }
@@ -455,7 +542,7 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
-  private void dropTail(Name apex, String island) {
+  void dropTail(Name apex, String island) {
     if (registry.own().tails.remove(apex, island)) {
       new TailSteps(context).delete(apex);
     }

@@ -165,7 +165,7 @@ public final class Publisher {
     for (Name apex : unreleased) {
       Zone zone = context.zone(apex);
       if (zone != null && zone.whole() && zone.info().origin().equals(context.island())) {
-        context.ledger().release(apex, zone.head().sequence());
+        context.ledger().release(apex, tenures.get().unopened.unneededThrough(zone));
       }
     }
     unreleased.clear();

@@ -15,8 +15,6 @@ import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -82,16 +80,6 @@ record TailSteps(Context context) {
         row.chain(),
         DeltaCodec.encode(steps),
         null);
-  }
-
-  /** Whether the zone's last transaction ends a stored row. */
-  boolean leadsTo(Zone zone) {
-    List<byte[]> chains = new ArrayList<>();
-    Page.walk(
-        context.store(),
-        prefix(zone.apex()).u64(zone.head().sequence()).toBytes(),
-        row -> chains.add(Cbor.decode(row.value(), Row.class).chain()));
-    return !chains.isEmpty() && Arrays.equals(chains.getLast(), zone.head().chain());
   }
 
   void delete(Name apex) {

@@ -212,6 +212,8 @@ public final class Heartbeats {
     for (Listing old : sorted.gone) {
       if (!feed.own) {
         LostHides.keepNumber(context, feed, old);
+        new FormerHolders(context.store(), feed.origin)
+            .add(old.apex(), serving.holders(feed, old.apex()).keySet());
       }
       if (keepsForks && feed.incoming.hasForgotten(old.id())) {
         sorted.forgotten.add(old);

@@ -25,7 +25,7 @@ public record Papers(
     boolean closed,
     List<ZonePattern> hidden,
     List<Apex> apexes,
-    @Nullable List<Followed> followed,
+    @Nullable FollowerTable followed,
     @Nullable List<ZoneSettings> settings) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
@@ -67,10 +67,6 @@ public record Papers(
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
-
-  /** A zone's last sequence, and the islands that are to go on from it. */
-  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Followed(Name apex, long sequence, List<String> islands) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
     this(closed, hidden, apexes, null, null);

@@ -446,6 +446,10 @@ public final class Registry {
 
   /** See {@link Feed#holders}. */
   public SortedMap<String, Long> holders(Name apex) {
-    return own().holders(apex, hub -> serving.standIns.behind(own(), hub));
+    return holders(own(), apex);
+  }
+
+  public SortedMap<String, Long> holders(Feed feed, Name apex) {
+    return serving.holders(feed, apex);
   }
 }

@@ -13,6 +13,7 @@ import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Holding;
+import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.state.Trail;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -290,7 +292,7 @@ public final class Serving {
    * one had caught up.
    */
   private long leastCopy(Feed feed, String subscriber, Name apex, long head) {
-    List<String> followers = feed.followers.of(apex);
+    Set<String> followers = Unreported.islands(feed.followers.of(apex), topology.get());
     if (!followers.isEmpty()
         && (followers.contains(subscriber)
             || !Collections.disjoint(topology.get().behind(feed.origin, subscriber), followers))) {
@@ -550,6 +552,11 @@ public final class Serving {
     return cursor != null
         && cursor.spot().owesCopy()
         && copyFor(feed, zone, id, cursor.spot()) == null;
+  }
+
+  /** See {@link Feed#holders}. */
+  SortedMap<String, Long> holders(Feed feed, Name apex) {
+    return feed.holders(apex, hub -> standIns.behind(feed, hub));
   }
 
   /** The durable sequence of a zone here and at each island behind us. */

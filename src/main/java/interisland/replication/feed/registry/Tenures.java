@@ -86,11 +86,15 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<Name, byte[]> addedSoas = new TreeMap<>();
 
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
+
     /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
     public long version;
   }
 
   public final State state;
+  public final UnopenedZones unopened;
   private final Context context;
   private final Registry registry;
   private Deeds deeds;
@@ -100,6 +104,7 @@ public final class Tenures {
     this.context = context;
     this.registry = registry;
     this.state = state;
+    unopened = new UnopenedZones(state.unopened);
     byte[] saved = context.store().get(DEEDS);
     founded = saved != null;
     deeds = new Deeds(saved == null ? List.of() : Cbor.decode(saved, Adopted.class).deeds());
@@ -210,6 +215,7 @@ public final class Tenures {
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
       state.addedSoas.keySet().retainAll(state.addedAs.keySet());
+      unopened.forgetIf(apex -> !awaitsPapers(apex) && context.suffixes().isClosed(apex));
     }
   }
 
@@ -258,6 +264,7 @@ public final class Tenures {
    * suffixes below it that are no longer awaited, as it has brought their names.
    */
   public List<Name> replaced(Name apex) {
+    unopened.forget(apex);
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     if (zone == null || !context.suffixes().isOutdated(apex)) {
@@ -298,12 +305,18 @@ public final class Tenures {
       ByteWriter soa = new ByteWriter();
       Objects.requireNonNull(zone.soa()).write(soa);
       state.addedSoas.put(apex, soa.toBytes());
+      if (context.suffixes().isClosed(apex)
+          && !registry.isHidden(apex)
+          && !context.suffixes().wasRestored()) {
+        unopened.add(zone, context.replica().time());
+      }
     }
   }
 
   private void forgetFirstVersion(Name apex) {
     state.addedAs.remove(apex);
     state.addedSoas.remove(apex);
+    unopened.forget(apex);
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An own zone's <em>followers</em>: the islands that held it whole before it was last listed here,
@@ -16,8 +17,9 @@ public final class Followers {
    * One zone's followers.
    *
    * @param first the sequence at which the zone was listed, or {@link Cursor#NONE} while it is not
+   * @param strand null if the zone has yet to be listed, and nothing is known of its past
    */
-  public record Waiting(long first, SortedSet<String> islands) {}
+  public record Waiting(long first, SortedSet<String> islands, @Nullable Strand strand) {}
 
   private final FeedRow row;
 
@@ -40,11 +42,21 @@ public final class Followers {
     return waiting == null ? Cursor.NONE : waiting.first();
   }
 
+  public @Nullable Strand strand(Name apex) {
+    Waiting waiting = row.followers.get(apex);
+    return waiting == null ? null : waiting.strand();
+  }
+
+  /** Keeps the zone's strand. */
   public void set(Name apex, long first, Collection<String> islands) {
+    set(apex, first, islands, strand(apex));
+  }
+
+  public void set(Name apex, long first, Collection<String> islands, @Nullable Strand strand) {
     if (islands.isEmpty()) {
       row.followers.remove(apex);
     } else {
-      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands)));
+      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands), strand));
     }
   }
 

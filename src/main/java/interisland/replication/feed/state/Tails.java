@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.replication.feed.wire.Cursor;
+import interisland.zone.Head;
 import java.util.Collections;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,13 +21,24 @@ public final class Tails {
   }
 
   /**
-   * The sequence at which a zone left, and the islands that may still ask.
+   * The head at which a zone left, and the islands that may still ask.
    *
    * @param taker the island that it moved to, if it moved
-   * @param withdrawn whether the last list that told of the zone lacked it
+   * @param breaks the sequences at which it moved away before, each with the island that has the
+   *     next transactions
+   * @param withdrawn whether the zone has been hidden or removed, and has not gone on since
    */
   public record Tail(
-      long last, SortedMap<String, Sent> islands, @Nullable String taker, boolean withdrawn) {}
+      Head head,
+      Strand strand,
+      SortedMap<String, Sent> islands,
+      @Nullable String taker,
+      SortedMap<Long, String> breaks,
+      boolean withdrawn) {
+    public long last() {
+      return head.sequence();
+    }
+  }
 
   private final FeedRow row;
 
@@ -40,16 +52,32 @@ public final class Tails {
   }
 
   /** Begins a zone's tail, or makes it longer. */
-  public void extend(Name apex, long last, Set<String> islands, @Nullable String taker) {
+  public void extend(
+      Name apex, Head last, Strand strand, Set<String> islands, @Nullable String taker) {
     Tail old = row.tails.get(apex);
-    Tail tail = new Tail(last, old == null ? new TreeMap<>() : old.islands(), taker, false);
+    Tail tail =
+        new Tail(
+            last,
+            strand,
+            old == null ? new TreeMap<>() : old.islands(),
+            taker,
+            old == null ? new TreeMap<>() : old.breaks(),
+            false);
     islands.forEach(island -> tail.islands().putIfAbsent(island, Sent.UNASKED));
     row.tails.put(apex, tail);
   }
 
+  /** Call it before the tail is made longer. */
+  public void noteBreak(Name apex, String next) {
+    Tail tail = requireNonNull(row.tails.get(apex));
+    tail.breaks().put(tail.last(), next);
+  }
+
   public void noteWithdrawn(Name apex, boolean withdrawn) {
     Tail old = requireNonNull(row.tails.get(apex));
-    row.tails.put(apex, new Tail(old.last(), old.islands(), old.taker(), withdrawn));
+    row.tails.put(
+        apex,
+        new Tail(old.head(), old.strand(), old.islands(), old.taker(), old.breaks(), withdrawn));
   }
 
   /** Null unless the zone has a tail for that island. */

@@ -46,6 +46,8 @@ public record Control(String origin, long session, Body body) {
   private static final int KEEPING = 36;
   private static final int UNNEEDED = 37;
   private static final int GO_ROUND = 38;
+  private static final int ASK_SERVED = 44;
+  private static final int SERVED = 45;
 
   public sealed interface Body {}
 
@@ -156,6 +158,12 @@ public record Control(String origin, long session, Body body) {
 
   /** To an origin, in no session: the sender needs none of these {@link Resumptions}. */
   public record Unneeded(List<Place> places) implements Body {}
+
+  /** From an origin to a hub, in no session: asks whom this key stands for, in these zones. */
+  public record AskServed(String key, List<Place> places) implements Body {}
+
+  /** The answer to an {@link AskServed}: islands, and the keys of hubs further out. */
+  public record Served(String key, List<Place> places, List<String> islands) implements Body {}
 
   /**
    * A sequence of a zone.
@@ -323,6 +331,12 @@ public record Control(String origin, long session, Body body) {
       case AskTails asked -> writePlaces(table.u8(ASK_TAILS), asked.places());
       case Keeping kept -> writePlaces(table.u8(KEEPING), kept.places());
       case Unneeded spent -> writePlaces(table.u8(UNNEEDED), spent.places());
+      case AskServed asked -> writePlaces(table.u8(ASK_SERVED).text(asked.key()), asked.places());
+      case Served served -> {
+        writePlaces(table.u8(SERVED).text(served.key()), served.places());
+        table.varint(served.islands().size());
+        served.islands().forEach(table::text);
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -400,6 +414,9 @@ public record Control(String origin, long session, Body body) {
       case ASK_TAILS -> new AskTails(places(in));
       case KEEPING -> new Keeping(places(in));
       case UNNEEDED -> new Unneeded(places(in));
+      case ASK_SERVED -> new AskServed(in.text(), places(in));
+      case SERVED ->
+          new Served(in.text(), places(in), Packing.list(in, MAX_CONFIRMATIONS, in::text));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();

@@ -14,10 +14,13 @@ import java.util.TreeMap;
  *
  * @param tails the sequence at which each zone left, if its last transactions can be asked for
  * @param firstCopies the sequence at which each zone entered, if a copy of that version is kept
+ * @param strands for each of those zones, the version at which its strand began
  */
-public record Resumptions(SortedMap<Name, Long> tails, SortedMap<Name, Long> firstCopies) {
+public record Resumptions(
+    SortedMap<Name, Long> tails, SortedMap<Name, Long> firstCopies, SortedMap<Name, Long> strands) {
   public static final Resumptions NONE =
-      new Resumptions(Collections.emptySortedMap(), Collections.emptySortedMap());
+      new Resumptions(
+          Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
 
   void write(ByteWriter out) {
 
@@ -25,10 +28,16 @@ public record Resumptions(SortedMap<Name, Long> tails, SortedMap<Name, Long> fir
       out.varint(zones.size());
       zones.forEach((apex, sequence) -> out.sized(apex.wire()).varint(sequence));
     }
+    strands.values().forEach(out::u64);
   }
 
   static Resumptions read(ByteReader in) {
-    return in.remaining() == 0 ? NONE : new Resumptions(zones(in), zones(in));
+    if (in.remaining() == 0) {
+      return NONE;
+    }
+    Resumptions read = new Resumptions(zones(in), zones(in), new TreeMap<>());
+    read.firstCopies.keySet().forEach(apex -> read.strands.put(apex, in.u64()));
+    return read;
   }
 
   private static SortedMap<Name, Long> zones(ByteReader in) {
