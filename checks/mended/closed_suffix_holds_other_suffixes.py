@@ -1,4 +1,4 @@
-"""Input: Earth holds earth. and depot., and has 999 hidden patterns. After its backup it hides *.crew.earth., which is two zones.
+"""Input: Earth holds earth. and depot., and has 999 hidden patterns. After its backup it publishes one, and hides two zones.
 It is restored, Mars's report closes earth., and `resume --all` says "Resumed: depot., earth. Still waiting: none".
 Fault: Until earth. is opened, Mars is offered no new epoch, and so gets no change of depot. The alarm says only that
 "the names under [earth.] miss at other islands", and docs/guide/hiding.md says the same.
@@ -23,7 +23,8 @@ federation(
 assert wait(lambda: look("mars", "db.b.crew.earth.").values, 40)
 do("earth", "hide " + " ".join(f"p{n}.earth." for n in range(99 if CONTROL else 999)))
 do("earth", "backup earth.backup")
-do("earth", "hide '*.crew.earth.'")
+do("earth", "publish p0.earth.")
+do("earth", "hide a.crew.earth. b.crew.earth.")
 assert wait(lambda: not look("mars", "db.b.crew.earth.").values)
 time.sleep(2)
 restore("earth", "earth.backup")

@@ -35,7 +35,7 @@ The leap stays, but no longer counts against a primary. The island notes the ser
 | option | verdict |
 |---|---|
 | Shift any primary that is behind by at most the leap | A primary with an export from after the leap, but before the last updates, would replace those updates. So its serial must also lie below the leap's end. |
-| Shift for good | A zone could never be signed again. So the shift ends when the primary passes the zone's serial, or at `rewind`. |
+| Shift for good | A zone could never be signed again. So the shift ends when the primary passes the zone's serial, or at `rewind ZONE`. That order first ended it only under an alarm, which `restore_before_primary_add_lowers_serial` showed. |
 | End it during the comparison after a restore too | The lost life may have shifted that very serial. |
 
 **Tests.** `ShiftTest`, and `CeilingsTest.aRestoresLeapDoesNotCountAgainstAPrimaryButAnUpdateDoes`. The script had never given `resume`, so it could not pass. It now does, and also checks the serial.

@@ -231,6 +231,10 @@ final class FollowedZones {
             : OptionalInt.of(Serials.of(requireNonNull(zone.soa()))));
   }
 
+  boolean isShifted(Name apex) {
+    return primaries.shift(apex) != 0;
+  }
+
   boolean needsShift(Zone copy) {
     return !Admission.isSigned(copy)
         && primaries.needsShift(copy.apex(), Serials.of(requireNonNull(copy.soa())));

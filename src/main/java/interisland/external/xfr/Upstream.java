@@ -382,6 +382,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
           ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
           : zones.showUnconfirmed(apex)) {
         rewound.add(apex);
+      } else if (patterns.contains(new ZonePattern(apex)) && zones.isShifted(apex)) {
+        zones.takeAnySerial(apex);
+        due.accept(source);
+        rewound.add(apex);
       }
     }
     return rewound;

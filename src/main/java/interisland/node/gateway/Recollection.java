@@ -1,9 +1,6 @@
 package interisland.node.gateway;
 
-import interisland.base.health.Failures;
-import interisland.base.health.Refusal;
 import interisland.cluster.state.Command;
-import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.external.xfr.UpstreamCommand;
@@ -15,10 +12,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a data folder knew when a restore replaced it, and the backup may lack. Members' folders
@@ -29,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 public record Recollection(
     List<ZonePattern> hidden, SortedMap<Name, Long> left, SortedMap<Name, Integer> followed) {
-  private static final Logger LOG = LoggerFactory.getLogger(Recollection.class);
   private static final int NAMES_A_COMMAND = 500;
   private static final long RETRY_MS = 100;
 
@@ -67,46 +59,14 @@ public record Recollection(
   }
 
   private CompletableFuture<?> tellOnce(Island island) {
-    CompletableFuture<?> told =
-        give(
-            island,
-            () -> {
-              var lost = hidden.stream().filter(island.feeds()::mayHaveLostHide).toList();
-              return lost.isEmpty() ? null : new FeedCommand.Hide(lost);
-            });
-    for (SortedMap<Name, Long> some : inCommands(left)) {
-      told = told.thenCompose(_ -> give(island, () -> new SuffixCommand.Left(some)));
-    }
-    for (SortedMap<Name, Integer> some : inCommands(followed)) {
-      told = told.thenCompose(_ -> give(island, () -> new UpstreamCommand.HadFollowed(some)));
+    List<Command<?>> commands = new ArrayList<>(List.of(new FeedCommand.HideAgain(hidden)));
+    inCommands(left).forEach(some -> commands.add(new SuffixCommand.Left(some)));
+    inCommands(followed).forEach(some -> commands.add(new UpstreamCommand.HadFollowed(some)));
+    CompletableFuture<?> told = CompletableFuture.completedFuture(true);
+    for (Command<?> command : commands) {
+      told = told.thenComposeAsync(_ -> island.state().propose(command), island.state().loop());
     }
     return told;
-  }
-
-  private static CompletableFuture<Boolean> give(
-      Island island, Supplier<@Nullable Command<?>> next) {
-    IslandState state = island.state();
-    return state
-        .log()
-        .barrier()
-        .thenComposeAsync(
-            _ -> {
-              Command<?> command = next.get();
-              return command == null
-                  ? CompletableFuture.completedFuture(false)
-                  : state.propose(command).thenApply(_ -> true);
-            },
-            state.loop())
-        .exceptionallyCompose(
-            failure -> {
-              if (Failures.cause(failure) instanceof Refusal refusal
-                  && refusal.reason() != Refusal.Reason.UNAVAILABLE) {
-                LOG.warn(
-                    "an order from the replaced data folder is refused: {}", refusal.getMessage());
-                return CompletableFuture.completedFuture(false);
-              }
-              return CompletableFuture.failedFuture(failure);
-            });
   }
 
   private static <T> List<SortedMap<Name, T>> inCommands(SortedMap<Name, T> all) {

@@ -596,6 +596,8 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.Hide(var patterns) -> {
         return hiding.announce(orders.hide(patterns));
       }
+      case FeedCommand.HideAgain(var patterns) ->
+          hiding.hideAgain(patterns.stream().filter(this::mayHaveLostHide).toList());
       case FeedCommand.Publish(var patterns, var mayNotOpen) -> {
         List<Name> closed = hiding.closedAmong(patterns, mayNotOpen);
         List<ZonePattern> hidden =

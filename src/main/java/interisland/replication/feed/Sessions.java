@@ -317,7 +317,7 @@ final class Sessions implements Transport.Reader {
   private void hideAgain(String from, List<ZonePattern> lost) {
     if (!lost.isEmpty()) {
       LOG.warn(
-          "{} knew of {} hidden pattern(s), such as {}; they stay here until `publish`",
+          "{} saw {} zone(s) or pattern(s) hidden, such as {}; they stay here until `publish`",
           from,
           lost.size(),
           lost.getFirst());

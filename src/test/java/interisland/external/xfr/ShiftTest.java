@@ -69,6 +69,16 @@ class ShiftTest {
   }
 
   @Test
+  void soDoesOneWhoseZoneIsRewoundByName() {
+    rig.follow("earth.", false);
+    publish(11, WWW);
+    rig.rewind("*.");
+    assertFollowedAt(11 + leap);
+    rig.rewind("earth.");
+    assertFollowedAt(11);
+  }
+
+  @Test
   void aPrimaryThatWentBackIsStillBehind() {
     rig.serve("earth.", 9, WWW);
     rig.follow("earth.", false);

@@ -14,6 +14,7 @@ import interisland.replication.feed.wire.Control;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -272,6 +273,43 @@ class LostHidesTest {
     earth.replica.entry(() -> earth.suffixes.setUnread(catalog, false));
     sea.run(70_000);
     assertThat(mars.feeds.awaitsAdoption("earth")).isTrue();
+  }
+
+  @Test
+  void aNeighbourThatMissedThePublishDoesNotHideItAgain() {
+    returnAfterPublish(false, "Mars was heard first");
+  }
+
+  @Test
+  @KnownBug("outdated-hide-heard-first")
+  void norDoesItIfItIsHeardFirst() {
+    returnAfterPublish(true, "outdated-hide-heard-first");
+  }
+
+  private void returnAfterPublish(boolean shipFirst, String description) {
+    Archipelago fleet = new Archipelago("earth-mars", "earth-ship");
+    Island origin = fleet.found("earth");
+    List.of("mars", "ship").forEach(name -> fleet.found(name, "*.earth."));
+    Consumer<String> runWithout =
+        away -> {
+          fleet.network.open = (from, to) -> !from.equals(away) && !to.equals(away);
+          fleet.run(70_000);
+        };
+    origin.add("medical.earth", 3);
+    runWithout.accept("");
+    Runnable backup = origin.copyDisk(folder);
+    origin.order(new FeedCommand.Hide(MEDICAL));
+    runWithout.accept("");
+    runWithout.accept("ship");
+    origin.order(new FeedCommand.Publish(MEDICAL));
+    runWithout.accept("ship");
+    backup.run();
+    origin.restoreClosed();
+    origin.transport.startOver();
+    runWithout.accept(shipFirst ? "mars" : "ship");
+    runWithout.accept("");
+
+    assertThat(origin.feeds.status().hidden()).as(description).isEmpty();
   }
 
   private Island formAgain() {

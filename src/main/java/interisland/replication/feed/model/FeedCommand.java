@@ -28,6 +28,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Keeps our zones that these patterns choose, now or later, from other islands. */
   record Hide(List<ZonePattern> patterns) implements FeedCommand {}
 
+  /** Hides those of a replaced folder's patterns that a restore may have lost. */
+  record HideAgain(List<ZonePattern> patterns) implements FeedCommand {}
+
   /**
    * Opens closed suffixes, and withdraws the other patterns from those that are hidden.
    *

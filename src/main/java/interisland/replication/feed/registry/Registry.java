@@ -74,9 +74,7 @@ public final class Registry {
 
     public List<Orphan> orphans = new ArrayList<>();
 
-    /**
-     * By each epoch that was restored from, the number of the last heartbeat that its backup had.
-     */
+    /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Long, Long> restoredBeats = new TreeMap<>();
 
@@ -88,7 +86,7 @@ public final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public long hideOrders;
 
-    /** By each epoch that was restored from, that count in its backup. */
+    /** By each earlier epoch, that count in its backup, or in the latest note that came back. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Long, Long> restoredHideOrders = new TreeMap<>();
 

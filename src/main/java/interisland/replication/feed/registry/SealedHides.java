@@ -59,7 +59,7 @@ public record SealedHides(Context context, Registry registry) {
       return;
     }
     ByteWriter text = new ByteWriter().varint(registry.own().epoch()).varint(settings.hideOrders);
-    text.varint(settings.hidden.size());
+    text.varint(registry.own().heartbeat.signed().number()).varint(settings.hidden.size());
     settings.hidden.forEach(pattern -> text.sized(pattern.name().wire()));
     byte[] plain = text.toBytes();
     byte[] padded = Arrays.copyOf(plain, Math.ceilDiv(plain.length, BLOCK_BYTES) * BLOCK_BYTES);
@@ -84,7 +84,10 @@ public record SealedHides(Context context, Registry registry) {
     }
   }
 
-  /** At the origin: the patterns that an island gave back, and that must be hidden again. */
+  /**
+   * At the origin: the patterns that an island gave back, and that must be hidden again. They
+   * outdate the notes and reports of islands that heard less.
+   */
   public List<ZonePattern> open(String island, byte[] sealed) {
     Registry.Settings settings = registry.settings;
     Optional<byte[]> plain =
@@ -95,12 +98,17 @@ public record SealedHides(Context context, Registry registry) {
       return List.of();
     }
     ByteReader in = new ByteReader(plain.get());
-    long backedUp = settings.restoredHideOrders.getOrDefault(in.varint(), -1L);
+    long epoch = in.varint();
+    long orders = in.varint();
+    // A zone may have been hidden after the note, but within the same heartbeat.
+    settings.restoredBeats.merge(epoch, Math.max(0, in.varint() - 1), Math::max);
+    if (orders <= settings.restoredHideOrders.getOrDefault(epoch, -1L)) {
+      return List.of();
+    }
+    settings.restoredHideOrders.put(epoch, orders);
     List<ZonePattern> patterns = new ArrayList<>();
-    if (in.varint() > backedUp) {
-      for (int left = in.count(Choice.MAX_PATTERNS); left > 0; left--) {
-        patterns.add(new ZonePattern(Name.fromWire(in.sized())));
-      }
+    for (int left = in.count(Choice.MAX_PATTERNS); left > 0; left--) {
+      patterns.add(new ZonePattern(Name.fromWire(in.sized())));
     }
     return patterns.stream().filter(registry::mayHaveLostHide).toList();
   }
