@@ -26,6 +26,7 @@ import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.PrimarySerials;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -125,6 +126,29 @@ class CeilingsTest {
     assertThat(jump(EARTH, 2_027_010_500)).isNull();
     restore(backup);
     assertThat(Serials.isNewer(serial(EARTH), 2_027_010_500)).isTrue();
+  }
+
+  @Test
+  void backupsOnEitherSideOfAFailedSupersedePassEachOther() {
+    restoreAroundSupersede(true, "it was abandoned");
+  }
+
+  @Test
+  @KnownBug("killed-supersede")
+  void soTheyDoIfItsCommandWasKilled() {
+    restoreAroundSupersede(false, "killed-supersede");
+  }
+
+  private void restoreAroundSupersede(boolean abandoned, String description) {
+    Path before = backUp();
+    long round = order(new CeilingCommand.Supersede(List.of(new Jump(EARTH, 900_000_000))));
+    if (abandoned) {
+      order(new CeilingCommand.Abandon(round));
+    }
+    restore(backUp());
+    int shown = serial(EARTH);
+    restore(before);
+    assertThat(serial(EARTH)).as(description).isGreaterThan(shown);
   }
 
   @Test
@@ -303,6 +327,19 @@ class CeilingsTest {
   }
 
   @Test
+  void aRestoresLeapDoesNotCountAgainstAPrimaryButAnUpdateDoes() {
+    add(SHOP, 5);
+    restore(backUp());
+    int first = serial(SHOP);
+    assertThat(jump(SHOP, first + 2)).isNull();
+    var primaries = new PrimarySerials(gateway().island().state(), gateway().island().ledger());
+
+    assertThat(
+            IntStream.of(6, 7, 9000, first, first + 2).filter(at -> primaries.needsShift(SHOP, at)))
+        .containsExactly(7, 9000);
+  }
+
+  @Test
   void aZoneThatItsPrimaryTookAboveItsCeilingIsNumberedOnlyOnTheOperatorsWord() {
     follow(zone(SHOP, 5));
     advance(5, 2_027_010_500);
@@ -466,6 +503,27 @@ class CeilingsTest {
     restore(backup);
 
     assertThat(serial(SHOP)).as("forgotten-primary-that-jumped").isGreaterThan(2_027_010_500);
+  }
+
+  @Test
+  @KnownBug("KW30")
+  void twoJumpsLeaveASerialThatIsNewerThanTheFirst() {
+    var _ = jump(EARTH, 2_027_010_500);
+    var _ = jump(EARTH, -2_000_000_000);
+
+    assertThat(Serials.isNewer(serial(EARTH), 1)).as("KW30").isTrue();
+  }
+
+  @Test
+  @KnownBug("KW16")
+  void aPrimaryThatWentBackTooShowsNoOlderSerialThoughTheFoldersAreLost() {
+    follow(zone(SHOP, 5));
+    Path backup = backUp();
+    advance(5, 9);
+    restore(backup);
+    advance(5, 6);
+
+    assertThat(shown(SHOP).info().withheld()).as("KW16").isTrue();
   }
 
   private void advance(int from, int to) {

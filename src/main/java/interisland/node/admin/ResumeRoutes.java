@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.resolver.Outside;
 import interisland.external.xfr.Source;
 import interisland.federation.Party;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shows what a restored island would serve and publish, and lets it. */
@@ -65,11 +68,18 @@ public final class ResumeRoutes implements RouteGroup {
   private final Island island;
   private final Orders orders;
   private final List<ZonePattern> configured;
+  private final Supplier<CompletableFuture<?>> recalled;
 
   /**
    * @param configured the patterns that this gateway's config hid when it started
+   * @param recalled ends once the island knows what this gateway's replaced folder knew
    */
-  public ResumeRoutes(Island island, Views views, List<ZonePattern> configured) {
+  public ResumeRoutes(
+      Island island,
+      Views views,
+      List<ZonePattern> configured,
+      Supplier<CompletableFuture<?>> recalled) {
+    this.recalled = recalled;
     this.configured = configured;
     this.island = island;
     orders = new Orders(island.state(), views);
@@ -83,6 +93,7 @@ public final class ResumeRoutes implements RouteGroup {
 
   private void show(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
+    var _ = Call.await(recalled.get());
     call.json(200, orders.read(this::waiting));
   }
 
@@ -93,14 +104,18 @@ public final class ResumeRoutes implements RouteGroup {
       throw new Refusal(
           Refusal.Reason.INVALID, "either name the suffixes to resume, or resume all of them");
     }
+    var _ = Call.await(recalled.get());
     // A gateway that has only just started may not have carried out its config yet.
     List<ZonePattern> lost =
         orders.read(() -> configured.stream().filter(island.feeds()::mayHaveLostHide).toList());
     if (!lost.isEmpty()) {
       var _ = orders.give(new FeedCommand.Hide(lost));
     }
-    List<Name> resumed =
-        orders.give(new Resume(suffixes, names(call, "except"), call.flag("no_wait")));
+    Resume order = new Resume(suffixes, names(call, "except"), call.flag("no_wait"));
+    List<Name> resumed = orders.give(order);
+    if (order.noWait()) {
+      var _ = orders.give(new DirectoryCommand.NoFirstSite());
+    }
     call.json(
         200,
         Map.of(
@@ -109,7 +124,7 @@ public final class ResumeRoutes implements RouteGroup {
             "waiting",
             orders.read(island.suffixes()::awaiting),
             "deferred",
-            orders.read(island.suffixes()::isResumeDeferred)));
+            orders.read(() -> island.suffixes().isDeferred(order))));
   }
 
   private static List<Name> names(Call call, String parameter) {

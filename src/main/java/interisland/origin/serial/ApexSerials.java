@@ -8,6 +8,8 @@ import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.Serials;
+import interisland.zone.Head;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ final class ApexSerials {
     }
   }
 
+  /** The serials that a leap passed over. No change of the records stands behind them. */
+  record Gap(int from, int to) {
+    int size() {
+      return to - from;
+    }
+  }
+
   /**
    * The apex's bounds, or null if the island has never set any. {@link IslandSerials#unknown} then
    * applies.
@@ -45,6 +54,9 @@ final class ApexSerials {
 
   /** The sequence at which that origin's zone ended, if other islands are to go on from it. */
   long inheritedSequence;
+
+  /** The head that the zone left this island with, if it is to come back unchanged. */
+  @Nullable Head returning;
 
   /** Whether the apex has left this island, so that its line may not have bound it since. */
   boolean movedAway;
@@ -65,11 +77,34 @@ final class ApexSerials {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   @Nullable Integer inFolder;
 
+  /** The serial that a primary had reached in a replaced folder, until it is reached again. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable Integer followedTo;
+
+  /** The zone's last leap, until a primary has passed it. */
+  @Nullable Gap gap;
+
+  /** Whether the primary's serials are raised by the gap. See {@link PrimarySerials}. */
+  boolean shifted;
+
   @Nullable Restored restored;
   @Nullable Reused reused;
 
   /** Whether any serial may have stood for other records, so that secondaries get no steps. */
   boolean sentWhole;
+
+  /** The head to go on from, if a zone with this digest comes back just as it ended here. */
+  @Nullable Head formerHead(long epoch, byte[] digest) {
+    return returning != null
+            && ending != null
+            && returning.sequence() == ending.sequence()
+            && returning.sequence() == inheritedSequence
+            && inherited != null
+            && returning.epoch() == epoch
+            && Arrays.equals(returning.digest(), digest)
+        ? returning
+        : null;
+  }
 
   static ApexSerials read(Store store, Name apex) {
     byte[] row = store.get(key(apex));
@@ -108,6 +143,22 @@ final class ApexSerials {
     if (Serials.isAtLeast(last, first)) {
       reused = new Reused(first, last);
     }
+  }
+
+  /** Notes a leap. It adds to the last one, if the island has numbered no change since. */
+  void noteLeap(int from, int to) {
+    if (from != to) {
+      int start = gap != null && (shifted || gap.to == from) ? from - gap.size() : from;
+      gap = Serials.isNewer(to, start) ? new Gap(start, to) : null;
+    }
+  }
+
+  /** The zone begins, or its primary has confirmed it. Only a shift still needs the gap. */
+  void settle() {
+    unbounded = false;
+    numberedLast = false;
+    followedTo = null;
+    gap = shifted ? gap : null;
   }
 
   /** The zone has reached its floor, or the operator has let it off. */

@@ -170,6 +170,11 @@ public final class OwnSerials {
     change(apex, record -> record.inheritedSequence = sequence);
   }
 
+  /** Has the next zone at an apex take up this head of its last stay, if it has those records. */
+  public void expectBack(Name apex, Head head) {
+    change(apex, record -> record.returning = head);
+  }
+
   public long inheritedSequence(Name apex) {
     return ApexSerials.read(store, apex).inheritedSequence;
   }
@@ -189,9 +194,15 @@ public final class OwnSerials {
    * longer be refused.
    */
   public void begin(Ledger.Copy copy, ZoneInfo info, Runnable clearPlace) {
-    long sequence = begin(copy.built().apex(), serialOf(copy.built()));
+    Name apex = copy.built().apex();
+    Head former = ApexSerials.read(store, apex).formerHead(state.epoch(), copy.digest());
+    long sequence = begin(apex, serialOf(copy.built()));
     clearPlace.run();
-    install(copy, info, sequence);
+    if (former == null) {
+      install(copy, info, sequence);
+    } else {
+      ledger.install(copy, info, former);
+    }
   }
 
   /** Begins the serials of a zone that the caller installs. Gives its first sequence. */
@@ -211,6 +222,7 @@ public final class OwnSerials {
       record.line = line.countedFrom(height);
       record.sentWhole |= height < line.floor();
     }
+    record.shifted = false;
     record.release();
     last.ifPresent(shown -> record.noteReuse(serial, shown));
     return open(apex, record);
@@ -233,11 +245,11 @@ public final class OwnSerials {
             record.inheritedSequence, record.ending == null ? 0 : record.ending.sequence() + 1);
     record.inheritedSequence = 0;
     record.inFolder = null;
-    record.unbounded = false;
-    record.numberedLast = false;
+    record.settle();
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;
+    record.returning = null;
     record.write(store, apex);
     return sequence;
   }
@@ -280,6 +292,7 @@ public final class OwnSerials {
         && (shown == null || shown.serial() != serial)) {
       Line line = requireNonNull(record.line);
       record.line = line.withFloor(line.reached(serial));
+      record.gap = null;
       record.write(store, zone.apex());
       install(Ledger.Copy.of(zone).withSerial(known - 1), zone.info(), zone.head().sequence() + 1);
     }
@@ -305,9 +318,11 @@ public final class OwnSerials {
   /** A primary, or the operator in its place, has said that a followed zone is current. */
   public void confirmed(Name apex) {
     ApexSerials record = ApexSerials.read(store, apex);
-    if (record.unbounded || record.numberedLast) {
-      record.unbounded = false;
-      record.numberedLast = false;
+    if (record.unbounded
+        || record.numberedLast
+        || record.followedTo != null
+        || (record.gap != null && !record.shifted)) {
+      record.settle();
       record.write(store, apex);
     }
   }
@@ -346,6 +361,7 @@ public final class OwnSerials {
       record.hold = Hold.AWAITS_SIGNER;
     } else {
       record.release();
+      record.noteLeap(serial, serial + (int) leap);
       moveOn(apex, serial + (int) leap);
     }
     record.write(store, apex);

@@ -1,6 +1,6 @@
 package interisland.replication.feed;
 
-import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
@@ -8,11 +8,13 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.StandIns;
 import interisland.replication.feed.subscribe.Doubts;
@@ -228,12 +230,18 @@ final class Sessions implements Transport.Reader {
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Hid hid -> lostHides().note(from, hid);
       case Control.Dropped question -> lostHides().answer(from, question);
-      case Control.SawHidden report -> hideAgain(from, report);
+      case Control.SawHidden report ->
+          hideAgain(from, lostHides().among(from, report).stream().map(ZonePattern::new).toList());
+      case Control.KeepSealed keep -> sealedHides().keep(from, keep.sealed());
+      case Control.KeptSealed kept -> hideAgain(from, sealedHides().open(from, kept.sealed()));
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
       case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
       case Control.Keeping kept -> tails().answer(from, kept);
       case Control.Unneeded answer -> new Partings(context, registry.get()).unneeded(from, answer);
+      case Control.AskServed question ->
+          new HubQuestions(context, registry.get()).answer(from, question);
+      case Control.Served answer -> new HubQuestions(context, registry.get()).hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ -> {
@@ -306,16 +314,19 @@ final class Sessions implements Transport.Reader {
     }
   }
 
-  private void hideAgain(String from, Control.SawHidden report) {
-    List<Name> lost = lostHides().among(from, report);
+  private void hideAgain(String from, List<ZonePattern> lost) {
     if (!lost.isEmpty()) {
       LOG.warn(
-          "{} saw {} zone(s) hidden, such as {}; they stay here until `publish`",
+          "{} saw {} zone(s) or pattern(s) hidden, such as {}; they stay here until `publish`",
           from,
           lost.size(),
           lost.getFirst());
       hiding.hideAgain(lost);
     }
+  }
+
+  private SealedHides sealedHides() {
+    return new SealedHides(context, registry.get());
   }
 
   private LostHides lostHides() {

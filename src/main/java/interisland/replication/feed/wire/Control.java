@@ -37,6 +37,8 @@ public record Control(String origin, long session, Body body) {
   private static final int HID = 24;
   private static final int SAW_HIDDEN = 25;
   private static final int DROPPED = 26;
+  private static final int KEEP_SEALED = 27;
+  private static final int KEPT_SEALED = 28;
   private static final int COMPARE = 30;
   private static final int DIVERGED = 31;
   private static final int DOUBTED = 32;
@@ -46,6 +48,8 @@ public record Control(String origin, long session, Body body) {
   private static final int KEEPING = 36;
   private static final int UNNEEDED = 37;
   private static final int GO_ROUND = 38;
+  private static final int ASK_SERVED = 44;
+  private static final int SERVED = 45;
 
   public sealed interface Body {}
 
@@ -139,6 +143,12 @@ public record Control(String origin, long session, Body body) {
   /** To an origin that has begun anew, in no session: the zones that it had hidden. */
   public record SawHidden(List<HiddenZone> zones) implements Body {}
 
+  /** From the origin, in no session: its hidden patterns, which only it can read. */
+  public record KeepSealed(byte[] sealed) implements Body {}
+
+  /** To an origin that has begun anew, in no session: its last {@link KeepSealed}. */
+  public record KeptSealed(byte[] sealed) implements Body {}
+
   /** A zone, and the heartbeat at which it was hidden. */
   public record HiddenZone(Name apex, long epoch, long beat) {}
 
@@ -156,6 +166,12 @@ public record Control(String origin, long session, Body body) {
 
   /** To an origin, in no session: the sender needs none of these {@link Resumptions}. */
   public record Unneeded(List<Place> places) implements Body {}
+
+  /** From an origin to a hub, in no session: asks whom this key stands for, in these zones. */
+  public record AskServed(String key, List<Place> places) implements Body {}
+
+  /** The answer to an {@link AskServed}: islands, and the keys of hubs further out. */
+  public record Served(String key, List<Place> places, List<String> islands) implements Body {}
 
   /**
    * A sequence of a zone.
@@ -315,6 +331,8 @@ public record Control(String origin, long session, Body body) {
         saw.zones()
             .forEach(each -> table.sized(each.apex.wire()).varint(each.epoch).varint(each.beat));
       }
+      case KeepSealed keep -> table.u8(KEEP_SEALED).sized(keep.sealed());
+      case KeptSealed kept -> table.u8(KEPT_SEALED).sized(kept.sealed());
       case Doubted doubted -> writeVersions(table.u8(DOUBTED), doubted.versions());
       case Judged judged -> {
         writeVersions(table.u8(JUDGED), judged.known());
@@ -323,6 +341,12 @@ public record Control(String origin, long session, Body body) {
       case AskTails asked -> writePlaces(table.u8(ASK_TAILS), asked.places());
       case Keeping kept -> writePlaces(table.u8(KEEPING), kept.places());
       case Unneeded spent -> writePlaces(table.u8(UNNEEDED), spent.places());
+      case AskServed asked -> writePlaces(table.u8(ASK_SERVED).text(asked.key()), asked.places());
+      case Served served -> {
+        writePlaces(table.u8(SERVED).text(served.key()), served.places());
+        table.varint(served.islands().size());
+        served.islands().forEach(table::text);
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -395,11 +419,16 @@ public record Control(String origin, long session, Body body) {
                   in,
                   MAX_POSITIONS,
                   () -> new HiddenZone(Name.fromWire(in.sized()), in.varint(), number(in))));
+      case KEEP_SEALED -> new KeepSealed(in.sized());
+      case KEPT_SEALED -> new KeptSealed(in.sized());
       case DOUBTED -> new Doubted(versions(in));
       case JUDGED -> new Judged(versions(in), versions(in));
       case ASK_TAILS -> new AskTails(places(in));
       case KEEPING -> new Keeping(places(in));
       case UNNEEDED -> new Unneeded(places(in));
+      case ASK_SERVED -> new AskServed(in.text(), places(in));
+      case SERVED ->
+          new Served(in.text(), places(in), Packing.list(in, MAX_CONFIRMATIONS, in::text));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();
