@@ -19,4 +19,11 @@ A gateway that joins now reports if any clock on record is ahead, at the cost of
 A peer that has run all along could say so, but a report has no field for it, and it would not help after a power cut, as in the seed. The simulation's check is unchanged, so seeds can still fail in this way.
 `KnownBugsTest.aGatewayThatStartsWithItsClockAheadAnswersAtOnceThoughAnotherIsDown`, in `simulation`, is expected to fail.
 
-**An independent check of the fix reports:** "On real processes a gateway with a fast clock answered as soon as its status showed it had joined, against over 3.5 s later before the fix and beside a gateway of 0.3.0. In 16 restarts and outages of three and five gateways with a minority of wrong clocks, the restarted fast gateways and, after outages, those with right clocks gave the right age from their first answer."
+**Two parts of that were mended later (KC34).** [An independent check](../checking-the-limits-without-a-fix.md) argued that only proposals need wait.
+
+- Such a gateway passes its DNS queries to its peer, but after a power cut it refused them. It stopped asking for a floor once it had joined the log, which could be before the peer was able to give one. It now asks until it has one.
+- Once a peer has contradicted its clock, it refuses commands until the doubt ends. Those of the moments before still bear its time.
+
+`ClockTest.aFastClockBesideOnePeerDatesNoCommandAndHoldsUpNoQuery` fails without either. Its own view, and so HTTP and `/healthz`, still take 5 s. Answering by the later clock was not chosen, since it brings back K36.
+
+**An independent check of the first fix reports:** "On real processes a gateway with a fast clock answered as soon as its status showed it had joined, against over 3.5 s later before the fix and beside a gateway of 0.3.0. In 16 restarts and outages of three and five gateways with a minority of wrong clocks, the restarted fast gateways and, after outages, those with right clocks gave the right age from their first answer."

@@ -13,6 +13,6 @@ Found by the history checker, on two cores of a busy machine: `checks/history ru
 **Cost.** After several failed fetches, a source that has died is waited for up to 10 s in place of 1.5 s. One that runs and never answers is waited for twice as long each time, ten minutes at most.
 
 **What remains.** The elections themselves. A leader steps down after 400 ms without a majority, and stretches that only for its own slow syncs. While a third member is out, each longer stall of the one follower costs an election. They began before the fault in that run, and the logs do not say whether the disk or the cores stalled it.
-`SlowRefillTest.stallsOfTheOneFollowerThatIsLeftCostNoElection` is expected to fail, as `stalled-follower-costs-an-election`. Three stalls of 300 ms cost no term, and three of 600 ms cost three.
+`SlowRefillTest.stallsOfTheOneFollowerThatIsLeftCostNoElection` showed it, until [it was mended](stalled-follower-costs-an-election.md). Three stalls of 300 ms cost no term, and three of 600 ms cost three.
 
 **An independent check of the fix reports:** "On three gateways I killed the refill's source twice, paused it once and killed the other peer once. Each refill ended within 4 s of that node's return."
