@@ -57,7 +57,6 @@ Such a remnant now also ends with a list that is known to have been made since t
 - A local zone strictly below an area does not wait to learn whether a site holds its own name, as asking would tell that name.
 - A closed suffix counts only if its mark is at the suffix. A zone that `resume --except` left out does not hold back a local zone below it.
 - An origin or hub at 0.5.0 passes on no seams, and merges from before the upgrade have none.
-- KW13 is [mended at the origin](bugs/converted_list_has_no_deeds.md), and not at a hub.
 - KW26 is [mended at the restored island](bugs/restore_denies_new_catalog_member.md), but not at whole replicas.
 - KW27: a zone that is removed before its holder hears of the offer cannot be told from any other removal.
 - The lead about a root replica that a reply made before the first list is covered by `UnknownCuts`, as `LocalZonesTest` shows. The lead about a removed site that an excerpt never knew was not tried.

@@ -4,12 +4,12 @@ Found by the work on [deeds](../deeds.md). It is KW28.
 
 **Cause.** The list's bit for its suffix waited for the next heartbeat.
 
-**Fix.** The change makes a heartbeat. The name is still refused while that list is on its way, as for a new zone.
+**Fix.** The bit is set for every suffix below a whole root or `arpa` zone, so a partial replica always asks. A first fix made a heartbeat at the change, and the name was still refused while that list was on its way.
 
-**Test.** `CutsTest.theFirstNameThatIsMergedIntoTheRootIsListedAtOnce`.
+**Test.** `CutsTest.theFirstNameThatIsMergedIntoTheRootIsListedAtOnce` and `norIsItRefusedWhileThatListIsOnItsWay`.
 
-**Cost.** See [the rule](../cuts.md#cost).
+**Cost.** A name that is in no zone under such a suffix misses once before it is refused.
 
 ## What an independent check then tried
 
-An independent check read this change and saw no fault in it. It ran no case of its own for it.
+An independent check read the first fix and saw no fault in it. It ran no case of its own for it.

@@ -10,7 +10,7 @@ Found by the independent check of clients, with the script `name_above_child_zon
 
 **Test.** `CutsTest.aNameAboveAZoneOrASuffixExistsWhereThatIsKnown`.
 
-**Cost.** Up to two probes for each NXDOMAIN. A signed zone still gives NXDOMAIN to a query with DO, since it has no other proof.
+**Cost.** Up to two probes for each NXDOMAIN. Signed zones were [mended later](signed-zone-denies-name-above-child.md).
 
 ## What an independent check then tried
 

@@ -19,3 +19,9 @@ An island needs nothing outside itself, so we did not do that. `simulation.Known
 ## What the independent checks tried
 
 The independent check took back a suffix with no zone from an island that was cut off. It found that the wait lasted until that island was heard, not ten minutes, and blanked names of the new owner's own zone (`unused_suffix_taken_back_blanks_own_names`). It saw no fix for the REFUSED.
+
+## With deeds
+
+It is KW27, and `CutsTest.aZoneThatIsRemovedBeforeItsHolderHearsTheOfferIsNotDenied` is expected to fail. The holder in it has had no message since the offer, so the argument above stands.
+
+The one choice left is for the papers to promise removed zones too. That would not help this test, whose denial comes before any deed. The names would miss again after they had been denied, until the taker's operator gave up each zone that was ever removed on purpose. It was not built.

@@ -12,7 +12,7 @@ Found by the independent check of cuts.
 
 **Cost.** A local zone's wildcards, DNAMEs and delegations miss until that first list. That includes an island which is upgraded in an outage and had never followed the holder.
 
-Missing in every state was rejected: one restore of headquarters would stop every site's wildcards. A local zone that is added, or first hears a list, in the middle of a move or closure still knows no former cuts.
+Missing in every state was rejected: one restore of headquarters would stop every site's wildcards. A local zone that is added, or first hears a list, in the middle of a move or closure was [mended later](new-local-wildcard-answers-in-a-move.md).
 
 ## What an independent check then tried
 

@@ -1,9 +1,17 @@
 package interisland.zone;
 
 import interisland.dns.Name;
+import java.util.List;
 
-/** An island's authority over a suffix. No zone above the suffix denies the names under it. */
-public record Claim(Name suffix, String island, State state) {
+/**
+ * An island's authority over a suffix. No zone above the suffix denies the names under it.
+ *
+ * @param privateNames the names that no built-in zone answers, as that island's root or {@code
+ *     arpa} zone has records at or below them
+ * @param newLocalZones the local zones under the suffix that have never known the cuts below them
+ */
+public record Claim(
+    Name suffix, String island, State state, List<Name> privateNames, List<Name> newLocalZones) {
   /** The island of awaited names whose holder was removed. */
   public static final String NOBODY = "";
 
@@ -33,6 +41,10 @@ public record Claim(Name suffix, String island, State state) {
      * delegations answer, and only denials wait.
      */
     VOUCHED
+  }
+
+  public Claim(Name suffix, String island, State state) {
+    this(suffix, island, state, List.of(), List.of());
   }
 
   public Claim(Name suffix, String island, boolean listed) {

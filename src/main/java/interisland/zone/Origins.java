@@ -2,12 +2,14 @@ package interisland.zone;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
 record Origins(List<Claim> claims, Map<String, Long> confirmations) {
@@ -24,6 +26,9 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
           Claim.State.MOVED,
           Claim.State.VOUCHED);
 
+  /** Added to a state's code if the claim's two lists of names follow. */
+  private static final int WITH_NAMES = 64;
+
   static Origins of(TableZones zones) {
     return new Origins(zones.claims(), zones.confirmations());
   }
@@ -33,7 +38,15 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
     for (long left = in.varint(); left > 0; left--) {
       Name suffix = Name.fromWire(in.sized());
       String island = in.text();
-      origins.claims.add(new Claim(suffix, island, STATES.get(in.count(STATES.size() - 1))));
+      int code = in.count(WITH_NAMES + STATES.size() - 1);
+      if (code % WITH_NAMES >= STATES.size()) {
+        throw new MalformedException("a claim has an unknown state");
+      }
+      Claim.State state = STATES.get(code % WITH_NAMES);
+      origins.claims.add(
+          code < WITH_NAMES
+              ? new Claim(suffix, island, state)
+              : new Claim(suffix, island, state, names(in), names(in)));
     }
     for (long left = in.varint(); left > 0; left--) {
       origins.confirmations.put(in.text(), in.u64());
@@ -41,10 +54,26 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
     return origins;
   }
 
+  private static List<Name> names(ByteReader in) {
+    return Stream.generate(() -> Name.fromWire(in.sized()))
+        .limit(in.count(in.remaining()))
+        .toList();
+  }
+
   ByteWriter write(ByteWriter out) {
     out.varint(claims.size());
     for (Claim claim : claims) {
-      out.sized(claim.suffix().wire()).text(claim.island()).varint(STATES.indexOf(claim.state()));
+      out.sized(claim.suffix().wire()).text(claim.island());
+      int code = STATES.indexOf(claim.state());
+      if (claim.privateNames().isEmpty() && claim.newLocalZones().isEmpty()) {
+        out.varint(code);
+      } else {
+        out.varint(WITH_NAMES + code);
+        for (List<Name> names : List.of(claim.privateNames(), claim.newLocalZones())) {
+          out.varint(names.size());
+          names.forEach(name -> out.sized(name.wire()));
+        }
+      }
     }
     out.varint(confirmations.size());
     new TreeMap<>(confirmations).forEach((origin, time) -> out.text(origin).u64(time));

@@ -156,7 +156,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         new Ledger.Listener() {
           @Override
           public void committed(Name apex, Head before, Ledger.Owners owners) {
-            publisher.committed(registry().own(), apex);
+            publisher.committed(registry().own(), apex, owners);
             infoChanged(apex);
           }
 

@@ -17,6 +17,7 @@ import interisland.zone.Zones;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,7 +69,30 @@ public final class LocalZones {
             ? claim != null && isCatchAll(claim.suffix())
             : !zone.whole() && isCatchAll(zone.apex());
     Zone local = caught ? Built.ZONES.enclosing(name, 0, length) : null;
-    return local == null ? null : atLastSerial(local, zones);
+    return local == null || isTaken(zones, name) ? null : atLastSerial(local, zones);
+  }
+
+  private static boolean isTaken(Zones zones, byte[] wire) {
+    Name name = Name.fromWire(wire, 0);
+    Claim claim = zones.claim(name);
+    return claim != null
+        && claim.privateNames().stream()
+            .anyMatch(taken -> name.isWithin(taken) || taken.isWithin(name));
+  }
+
+  /** The apexes of the built-in zones. */
+  public static Set<Name> all() {
+    return APEXES.keySet();
+  }
+
+  /** The apex of the built-in zone that has nothing but a denial for this name, if any has. */
+  public static @Nullable Name denying(Name name) {
+    Zone zone = Built.ZONES.enclosing(name);
+    return zone == null
+            || requireNonNull(zone.verdict(name)).records().stream()
+                .anyMatch(record -> record.type() == Type.A || record.type() == Type.PTR)
+        ? null
+        : zone.apex();
   }
 
   /**

@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class MergedNames {
   private MergedNames() {}
 
-  /** Whether one of an origin's zones is a catch-all that has names at or below the suffix. */
+  /**
+   * Whether one of an origin's zones is a catch-all above the suffix, which any update can give
+   * names there.
+   */
   public static boolean liesUnder(Name suffix, Function<Name, @Nullable Zone> zones) {
     return LocalZones.CATCH_ALLS.stream()
         .filter(apex -> suffix.isWithin(apex) && !suffix.equals(apex))
         .map(zones)
-        .anyMatch(zone -> zone != null && zone.whole() && zone.exists(suffix));
+        .anyMatch(zone -> zone != null && zone.whole());
   }
 
   /**
    * For a name that no zone encloses: the zone beyond its suffix, if that may have the name. A
-   * replica that cannot tell counts only if its origin's list says that it has names there.
+   * replica that cannot tell counts only if its origin's list says that it may have names there.
    */
   public static @Nullable Zone beyond(Zones zones, Name name) {
     Claim nearest = zones.claim(name);
@@ -40,9 +43,7 @@ public final class MergedNames {
       Zone zone = zones.get(above);
       if (zone != null) {
         boolean mayHave =
-            (zone.whole() && !zone.info().withheld())
-                ? zone.exists(nearest.suffix())
-                : nearest.state() == Claim.State.MERGED;
+            (zone.whole() && !zone.info().withheld()) || nearest.state() == Claim.State.MERGED;
         return mayHave && zone.info().origin().equals(claim.island()) ? zone : null;
       }
       if (above.isRoot()) {

@@ -64,7 +64,10 @@ public final class UnknownCuts {
     Claim.State state = claim.state();
     boolean forgotten =
         state == Claim.State.UNCHARTED && claim.island().equals(zone.info().origin());
-    return (state == Claim.State.UNLISTED || state == Claim.State.AREA || forgotten)
+    return (state == Claim.State.UNLISTED
+            || state == Claim.State.AREA
+            || forgotten
+            || claim.newLocalZones().contains(zone.apex()))
         && zone.whole()
         && zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS
         && !zone.exists(name);

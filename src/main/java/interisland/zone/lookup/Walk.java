@@ -60,6 +60,12 @@ final class Walk {
   private long now;
   private int maxReplyBytes;
   private boolean proving;
+
+  /**
+   * Whether the last name exists only for a zone below it, so that its own zone's proof denies it.
+   */
+  private boolean unprovable;
+
   private @Nullable ProofOwner prefetched;
 
   /** Made when first needed, as most walks are for one lookup without proofs. */
@@ -106,6 +112,7 @@ final class Walk {
     now = time;
     count = 1;
     staleAgeMs = -1;
+    unprovable = false;
     Zone overrides = Overrides.zone(zones);
     Status ended = null;
     while (ended == null) {
@@ -137,10 +144,9 @@ final class Walk {
             && overrideParents.include(overrides, link)) {
           noteRead(overrides);
           ended = overrides.info().barred() ? Status.AWAITS_RESUME : Status.NODATA;
-        } else if (ended == Status.NXDOMAIN
-            && zones.hasCutBelow(link.name, link.length)
-            && !(proving && link.isSigned())) {
-          ended = Status.NODATA; // RFC 8020, unless the zone's own proof says otherwise
+        } else if (ended == Status.NXDOMAIN && zones.hasCutBelow(link.name, link.length)) {
+          ended = Status.NODATA; // RFC 8020
+          unprovable = true;
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
           || (type == Type.DS && Delegations.missesParent(zones, link.toName()))) {
@@ -295,7 +301,7 @@ final class Walk {
     Proofs proofs = startProofs();
     for (int i = 0; i < count; i++) {
       ChainStep link = links[i];
-      if (!link.isSigned()) {
+      if (!link.isSigned() || (unprovable && i == count - 1)) {
         continue;
       }
       if (i == count - 1 && isNegative()) {

@@ -4,14 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.federation.Excerpt;
+import interisland.federation.Federation;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.zone.lookup.Answer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A list of 0.4 has no deeds, so it lacks the cuts of other islands' suffixes. */
 class ConvertedListTest {
+  /** A hub that was converted passes such a list on. */
+  @Test
+  void aSiteDeniesNothingByIt() {
+    Archipelago sea = new Archipelago("earth-luna", "earth-mars");
+    Federation excerpt =
+        sea.federation.withExcerpt(new Excerpt("mars", List.of(Name.of("earth."))));
+    sea.federation = sea.giving("farm.earth.", "luna");
+    Island earth = sea.found("earth");
+    sea.couriers.holdUp("mars");
+    sea.federation = excerpt;
+    Asker mars = new Asker(sea, "mars", "earth.");
+    sea.awaitEqual("earth.", earth, mars.island);
+    sea.network.open = (_, _) -> false;
+    var replica = mars.island.replica;
+    replica.entry(
+        () -> replica.state.store().delete(FeedTable.LISTED_DEEDS.key("earth").toBytes()));
+    mars.island.restart();
+    mars.island.order(new FeedCommand.Heartbeat());
+
+    assertThat(mars.status("www.farm.earth.")).isEqualTo(Answer.Status.MISS);
+  }
+
   @Test
   void itGetsItsDeedsBeforeItIsSent() {
     Archipelago sea = new Archipelago("earth-luna", "earth-mars");

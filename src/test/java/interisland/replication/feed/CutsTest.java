@@ -2,8 +2,10 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.federation.Excerpt;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.zone.lookup.Answer;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -210,6 +213,185 @@ class CutsTest {
     earth.update(".", List.of(), List.of("www.earth."));
     sea.run(3000);
     expect(mars, "www.earth.", Answer.Status.OK);
+  }
+
+  @Test
+  void norIsItRefusedWhileThatListIsOnItsWay() {
+    earth.island.replica.entry(() -> earth.island.remove(Name.of(EARTH)));
+    earth.add(".", List.of("www.example."));
+    expect(mars, "www.example.", Answer.Status.OK);
+    expect(mars, "absent.earth.", Answer.Status.REFUSED);
+    cutOff.add("hub");
+
+    earth.update(".", List.of(), List.of("www.earth."));
+
+    expect(mars, "www.earth.", Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "in-addr.arpa., 0.0.10.in-addr.arpa.",
+    "ip6.arpa., 1.2.d.f.ip6.arpa.",
+    "arpa., lab.home.arpa.",
+    "., corp.internal.",
+    "., corp.local."
+  })
+  void aPrivateNameThatACatchAllHasIsFetchedAndNoOther(String apex, String parent) {
+    earth.add(apex, List.of("1." + parent));
+    expect(mars, "host1.earth.", Answer.Status.OK);
+    earth.update(apex, List.of(), List.of("2." + parent, "*.4." + parent));
+    sea.run(3000);
+    mars.island.restart();
+
+    assertThat(mars.status("3." + parent)).isEqualTo(Answer.Status.NXDOMAIN);
+    for (String label : List.of("1.", "2.", "7.4.")) {
+      expect(mars, label + parent, Answer.Status.OK);
+    }
+    expect(mars, parent, Answer.Status.NODATA);
+
+    earth.update(apex, List.of("2." + parent, "*.4." + parent), List.of());
+    sea.run(3000);
+    assertThat(mars.status("2." + parent)).isEqualTo(Answer.Status.NXDOMAIN);
+    assertThat(mars.status("8.4." + parent)).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  void manyPrivateNamesAreListedByTheirParent() {
+    earth.add(".", List.of("localhost."));
+    earth.island.change(".", List.of(), "168.192.in-addr.arpa. 60 IN NS blackhole.example.");
+    expect(mars, "host1.earth.", Answer.Status.OK);
+    earth.update(
+        ".",
+        List.of(),
+        IntStream.range(0, 200).mapToObj(i -> i + ".0.0.10.in-addr.arpa.").toList());
+    sea.run(3000);
+
+    assertThat(mars.island.zones().claim(Name.ROOT).privateNames())
+        .containsExactly(Name.of("0.0.10.in-addr.arpa."));
+    assertThat(mars.status("1.1.0.10.in-addr.arpa.")).isEqualTo(Answer.Status.NXDOMAIN);
+    expect(mars, "199.0.0.10.in-addr.arpa.", Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLocalZoneThatIsAddedDuringAMoveOrClosureGuessesNothing(boolean moves) {
+    String shop = "shop.office.corp.";
+    earth.add(shop, List.of(shop));
+    expect(mars, shop, Answer.Status.OK);
+    if (moves) {
+      cutOff.add("luna");
+      sea.offer(".", "luna");
+    } else {
+      earth.island.replica.entry(() -> earth.island.suffixes.close(Name.ROOT));
+    }
+    sea.run(5000);
+    mars.addLocal("office.corp.", List.of("*.office.corp.", "own.office.corp."));
+    assertThat(mars.status(shop)).isEqualTo(Answer.Status.MISS);
+    mars.island.restart();
+
+    assertThat(mars.ask(shop)).isEqualTo(Answer.Status.MISS);
+    assertThat(mars.ask("any.office.corp.")).isEqualTo(Answer.Status.MISS);
+    assertThat(mars.status("own.office.corp.")).isEqualTo(Answer.Status.OK);
+    cutOff.clear();
+    if (moves) {
+      luna.add(shop, List.of(shop));
+    } else {
+      earth.island.order(new FeedCommand.Open(List.of(Name.ROOT)));
+    }
+    expect(mars, shop, Answer.Status.OK);
+    expect(mars, "any.office.corp.", Answer.Status.OK);
+  }
+
+  @Test
+  void aGiversLocalWildcardDoesNotAnswerForTheZoneThatItGaveAway() {
+    String shop = "shop.office.corp.";
+    earth.add(shop, List.of(shop));
+    earth.addLocal("office.corp.", List.of("*.office.corp."));
+    cutOff.add("luna");
+    sea.offer(".", "luna");
+    sea.run(5000);
+
+    earth.island.replica.entry(() -> earth.island.remove(Name.of(shop)));
+
+    assertThat(earth.status(shop)).isEqualTo(Answer.Status.MISS);
+    assertThat(earth.status("any.office.corp.")).isEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  @KnownBug("removed-before-the-move")
+  void aZoneThatIsRemovedBeforeItsHolderHearsTheOfferIsNotDenied() {
+    luna.add("farm.luna.", List.of("www.farm.luna."));
+    expect(mars, "www.farm.luna.", Answer.Status.OK);
+    sea.couriers.holdUp("luna");
+    sea.offer("luna.", "hub");
+
+    luna.island.replica.entry(() -> luna.island.remove(Name.of("farm.luna.")));
+    sea.run(70_000);
+
+    assertThat(luna.status("www.farm.luna."))
+        .as("removed-before-the-move")
+        .isEqualTo(Answer.Status.MISS);
+  }
+
+  @Test
+  void aSiteAnswersUnderASuffixThatCameBackFromOneThatItNeverKnew() {
+    var fleet = new Archipelago("earth-luna", "earth-mars");
+    var headquarters = new Asker(fleet, "earth");
+    var other = new Asker(fleet, "luna");
+    fleet.couriers.holdUp("mars");
+    fleet.federation = fleet.federation.withExcerpt(new Excerpt("mars", List.of(Name.of(EARTH))));
+    var site = new Asker(fleet, "mars", EARTH);
+    fleet.offer(FARM, "luna");
+    fleet.run(5000);
+    assertThat(site.status(WWW)).isEqualTo(Answer.Status.MISS);
+
+    other.add(FARM, NAMES);
+    fleet.offer(FARM, "nobody");
+    fleet.run(5000);
+    assertThat(site.status(WWW)).isEqualTo(Answer.Status.MISS);
+    headquarters.update(EARTH, List.of(), NAMES);
+    headquarters.island.order(new FeedCommand.GiveUp(Name.of(FARM)));
+    fleet.run(5000);
+
+    assertThat(site.status(WWW)).isEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  void aRefillAtAHubKeepsTheZoneThatItHoldsForAnAbsentIsland() {
+    holdEarthWhole(mars);
+    sea.run(70_000);
+    cutOff.add("mars");
+    earth.island.edit(EARTH, 5, 1, 4);
+    sea.run(70_000);
+    hub.island.order(new FeedCommand.Refill(Name.of(EARTH)));
+    sea.run(70_000);
+
+    cutOff.clear();
+    sea.scheduler.runUntil(() -> hub.status("host1.earth.") != Answer.Status.OK, 300_000);
+
+    assertThat(hub.status("host1.earth.")).isEqualTo(Answer.Status.OK);
+    sea.awaitEqual(EARTH, earth.island, mars.island);
+  }
+
+  @Test
+  @KnownBug("ticket-waits-for-the-audit")
+  void aTicketIsAnsweredOnceItsOwnAliasPointsAtAHeldName() {
+    expect(mars, "host1.earth.", Answer.Status.OK);
+    cutOff.add("mars");
+    for (int i = 0; i < 5000; i++) {
+      mars.ask("n" + i + ".earth.");
+      sea.run(i % 50 == 0 ? 10 : 0);
+    }
+    String alias = "alias.mars. 60 IN CNAME host2.earth.";
+    mars.island.change("mars.", List.of(), alias);
+    mars.ask("alias.mars.");
+    sea.run(1000);
+    assertThat(mars.tickets.open()).isEqualTo(5001);
+
+    mars.island.change("mars.", List.of(alias), "alias.mars. 60 IN CNAME host1.earth.");
+    sea.run(5000);
+
+    assertThat(mars.tickets.open()).as("ticket-waits-for-the-audit").isEqualTo(5000);
   }
 
   @Test

@@ -196,6 +196,38 @@ class LatePapersTest {
     assertThat(earth.suffixes.isOutdated(APEX)).isEqualTo(keptByGiver);
   }
 
+  /** The file has host3, and the zone had only host0 to host2 when it moved. */
+  @ParameterizedTest
+  @CsvSource({"host3, 3, false", "host3, 2, true", "host3, 1, true", "lab, 3, true"})
+  void aRebuiltIslandAwaitsAZoneUnlessItsNamesWereMergedSince(
+      String label, int serial, boolean awaited) {
+    assertThat(isAwaitedAfterARebuild(label, serial)).isEqualTo(awaited);
+  }
+
+  @Test
+  void aRecordFromBeforeTheMoveShowsNoMerge() {
+    assertThat(isAwaitedAfterARebuild("host1", 3)).isTrue();
+  }
+
+  private boolean isAwaitedAfterARebuild(String label, int serial) {
+    String child = label + "." + FARM;
+    earth.add(child, 1);
+    signWhileLunaIsCutOff();
+    sea.federation = earth.directory.federation();
+    Island luna = sea.new Island("luna");
+    luna.replica.entry(
+        () -> {
+          luna.install(Archipelago.zone(FARM, 4, serial + Leaps.REBUILT));
+          luna.suffixes.pause();
+          luna.feeds.found(List.of());
+          luna.feeds.restored();
+          luna.feeds.rebuilt(Leaps.REBUILT);
+        });
+    luna.order(Resume.ALL);
+    deliverThePapers();
+    return luna.feeds.isAwaited(Name.of(child));
+  }
+
   enum Restore {
     BEFORE_THE_DEED,
     BEFORE_THE_FILE,

@@ -435,7 +435,7 @@ class PartingTest {
             .toList();
 
     byte[] papers =
-        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null).toBytes();
+        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null).toBytes();
 
     assertThat(Papers.read(papers).followed().all()).isEqualTo(zones);
   }
@@ -673,7 +673,8 @@ class PartingTest {
             earlier.hidden(),
             earlier.apexes(),
             FollowerTable.of(List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars")))),
-            List.of(new ZoneSettings(APEX, 8000, true, true)));
+            List.of(new ZoneSettings(APEX, 8000, true, true)),
+            List.of(APEX));
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

@@ -14,6 +14,7 @@ import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.RRSIGRecord;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /** What validators do not show: sizes, TTLs and who gets no proofs. No signature here is real. */
@@ -50,6 +51,17 @@ class ProofsTest {
     assertThat(sets(rig.ask("no.earth.", "A"), AUTHORITY)).containsExactly("@ SOA");
     rig.zone("earth.", 2, "www A 192.0.2.1\n" + signatures("www", 64, "A"));
     assertThat(sets(ask("www.earth.", "A"), ANSWER)).containsExactly("www A");
+  }
+
+  @Test
+  void aNameAboveAnUndelegatedZoneIsNotDeniedByCodeOrByProof() {
+    rig.zone("lab.north.earth.", 1, "");
+
+    Message reply = ask("north.earth.", "A");
+
+    assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
+    assertThat(sets(reply, AUTHORITY)).containsExactly("@ SOA", "@ sig SOA");
+    assertThat(sets(ask("x.north.earth.", "A"), AUTHORITY)).contains("large NSEC");
   }
 
   @Test

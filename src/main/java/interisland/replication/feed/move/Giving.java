@@ -127,9 +127,25 @@ public record Giving(Context context, Registry registry) {
                     .toList(),
                 apexes,
                 followed(serials, apexes),
-                settings(goes))
+                settings(goes),
+                promises.keySet().stream().filter(this::isOverlapped).toList())
             .toBytes();
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+  }
+
+  /** Whether a zone above has the name, or is awaited and so may have it. */
+  private boolean isOverlapped(Name apex) {
+    for (Name name = apex; !name.isRoot(); name = name.parent()) {
+      Zone above = context.zone(name.parent());
+      if (registry.tenures.awaited().containsKey(name.parent())
+          || (above != null
+              && above.whole()
+              && isCurrent(above)
+              && Papers.hasNamesAt(above, apex))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<ZoneSettings> settings(Predicate<Name> goes) {

@@ -121,6 +121,11 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
           .forEach(each -> settings.put(each.apex(), each));
       papers.apexes().stream()
           .filter(apex -> deed.equals(registry.topology().deeds().of(apex.name())))
+          .map(
+              apex ->
+                  unchecked && wasMerged(apex.name(), papers)
+                      ? new Papers.Apex(apex.name(), null, apex.ceiling())
+                      : apex)
           .forEach(apex -> await(apex, settings.get(apex.name()), unchecked));
       FollowerTable named = papers.followed();
       List<FollowerTable.Followed> followed = named == null ? List.of() : named.all();
@@ -138,6 +143,22 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         await(Papers.unknown(suffix).apexes().getFirst(), null, false);
       }
     }
+  }
+
+  /** Whether a rebuilt island has a zone's names in the zone above, which had none at the move. */
+  private boolean wasMerged(Name name, Papers papers) {
+    Zone above = context.editor().snapshot().enclosing(name);
+    List<Name> overlapped = papers.overlapped();
+    Ceiling ceiling = above == null ? null : papers.ceiling(above.apex());
+    return above != null
+        && ceiling != null
+        && overlapped != null
+        && !above.apex().equals(name)
+        && above.whole()
+        && registry.tenures.isCurrent(above)
+        && Papers.hasNamesAt(above, name)
+        && !overlapped.contains(name)
+        && registry.tenures.beganAfterMove(above.apex(), ceiling);
   }
 
   /** Whether the last holder may still have zones under the suffix, though it signed no deed. */

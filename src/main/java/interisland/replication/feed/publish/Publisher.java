@@ -16,17 +16,23 @@ import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
 public final class Publisher {
+  private static final int MAX_CHANGES_READ = 10_000;
+
   private final Context context;
   private final Heartbeats heartbeats;
   private final Stamper stamper;
@@ -40,8 +46,11 @@ public final class Publisher {
    */
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
-  /** Whether a root or {@code arpa} zone changed in this log entry, perhaps under a suffix. */
-  private boolean catchAllChanged;
+  /** The private names that this log entry changed in a root or {@code arpa} zone. */
+  private final Set<Name> privateChanges = new HashSet<>();
+
+  /** Those zones, if it changed too many names to look at each. */
+  private final Set<Name> muchChanged = new HashSet<>();
 
   /** Whether a listed zone got a shorter staleness bound in this log entry. */
   private boolean boundShortened;
@@ -69,7 +78,8 @@ public final class Publisher {
   public void reload() {
     stamper.reload();
     boundShortened = false;
-    catchAllChanged = false;
+    privateChanges.clear();
+    muchChanged.clear();
     replaced.clear();
     unreleased.clear();
   }
@@ -83,10 +93,20 @@ public final class Publisher {
   }
 
   /** Stamps a transaction. A zone that is not listed gets its stamp with its listing. */
-  public void committed(Feed own, Name apex) {
+  public void committed(Feed own, Name apex, Ledger.Owners owners) {
     Listing listing = own.catalog.get(apex);
     if (listing != null && !listing.hasMoved() && own.epoch() == context.replica().epoch()) {
       Branches.note(own, apex, stamper.next(own));
+      if (LocalZones.CATCH_ALLS.contains(apex)) {
+        Set<Name> changed = owners.upTo(MAX_CHANGES_READ);
+        if (changed.size() < MAX_CHANGES_READ) {
+          changed.stream()
+              .filter(name -> LocalZones.covers(apex, name))
+              .forEach(privateChanges::add);
+        } else {
+          muchChanged.add(apex);
+        }
+      }
     }
   }
 
@@ -141,7 +161,7 @@ public final class Publisher {
       own.touched.add(listing.id());
       Zone zone = context.zone(apex);
       boundShortened |= zone != null && zone.info().staleAfterMs() < listing.shape().staleAfterMs();
-      catchAllChanged |= listing.shape().whole() && LocalZones.CATCH_ALLS.contains(apex);
+
     } else if (staysHome(apex)) {
       unreleased.add(apex);
     } else {
@@ -151,10 +171,23 @@ public final class Publisher {
 
   /** Makes a heartbeat if the list no longer says which deeds the island holds. */
   public void listDeeds(Feed own) {
-    if (!ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
-        .equals(own.deeds.get())) {
+    if (!deeds(own, false).equals(own.deeds.get())) {
       beat(own);
     }
+  }
+
+  private ListedDeeds deeds(Feed own, boolean thorough) {
+    ListedDeeds last = own.deeds.get();
+    List<Name> listed = last == null ? List.of() : last.privateNames();
+    PrivateNames names = new PrivateNames(this::ownZone);
+    return ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
+        .withPrivate(
+            names.among(
+                Stream.concat(listed.stream(), privateChanges.stream()),
+                zone ->
+                    replaced.contains(zone.apex())
+                        || muchChanged.contains(zone.apex())
+                        || (thorough && names.lacksSomeOf(zone, listed))));
   }
 
   /**
@@ -174,10 +207,11 @@ public final class Publisher {
         || stamper.hasBegunRun()
         || boundShortened) {
       beat(own);
-    } else if (catchAllChanged) {
+    } else if (!privateChanges.isEmpty() || !muchChanged.isEmpty()) {
       listDeeds(own);
     }
-    catchAllChanged = false;
+    privateChanges.clear();
+    muchChanged.clear();
     boundShortened = false;
     stamper.finishEntry();
   }
@@ -220,13 +254,14 @@ public final class Publisher {
         listed.add(Listing.markAt(id, apex, epoch, now));
       }
     }
+    ListedDeeds deeds = deeds(own, true);
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     partings.get().beforeListing(change);
     long number = own.heartbeat.signed().number() + 1;
     Timeline.News news = stamper.news(own, own.epoch() != epoch, firstZone);
     ListedDeeds deedsBefore = own.deeds.get();
-    var _ = own.list(ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone));
+    var _ = own.list(deeds);
     new Seaming(context, own, hidden).beforeListing(change, deedsBefore);
     byte[] listRoot = ListedDeeds.root(own.catalog.rootAfter(change), own.deeds.get());
     byte[] root = own.timeline.rootWith(listRoot, news);

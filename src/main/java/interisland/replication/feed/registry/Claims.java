@@ -16,9 +16,11 @@ import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.UnknownCuts;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -72,14 +74,20 @@ public final class Claims {
     return keeps(zone) || (zone != null && feed != null && feed.forks.isWithdrawn(zone.apex()));
   }
 
-  /** Whether an origin's list may answer and deny a name. */
+  /**
+   * Whether an origin's list may answer and deny a name. One without deeds does not show the sites
+   * that an excerpt leaves out.
+   */
   public boolean speaksFor(Feed feed, Name name) {
     Deed deed = registry.tenures.deeds().of(name);
     ListedDeeds listed = feed.deeds.get();
+    boolean hasExcerpt = registry.topology().federation.excerpt() != null;
     return deed != null
         && deed.holder().equals(feed.origin)
         && registry.topology().isIsland(feed.origin)
-        && (listed == null ? !feed.listed() || deed.since() == 0 : listed.speaksFor(name, deed));
+        && (listed == null
+            ? !feed.listed() || (deed.since() == 0 && !hasExcerpt)
+            : listed.speaksFor(name, deed) || (hasExcerpt && listed.hasRegained(name, deed)));
   }
 
   /** Shows the claims if they may have changed, and moves the replicas that have to follow. */
@@ -228,7 +236,42 @@ public final class Claims {
           apex,
           Claim.awaited(apex, Objects.requireNonNull(Deeds.nearest(apex, claims::get)).island()));
     }
+    addNames(claims);
     return claims;
+  }
+
+  /** Gives each claim its private names and its new local zones. */
+  private void addNames(Map<Name, Claim> claims) {
+    Map<Name, SortedSet<Name>> taken = new HashMap<>();
+    for (Feed feed : registry.feeds.values()) {
+      ListedDeeds listed = feed.own ? null : feed.deeds.get();
+      for (Name name : listed == null ? List.<Name>of() : listed.privateNames()) {
+        Claim claim = Deeds.nearest(name, claims::get);
+        if (claim != null && claim.island().equals(feed.origin)) {
+          taken.computeIfAbsent(claim.suffix(), _ -> new TreeSet<>()).add(name);
+        }
+      }
+    }
+    Map<Name, SortedSet<Name>> unsure = new HashMap<>();
+    SortedSet<Name> charted = registry.tenures.state.chartedLocalZones;
+    charted.removeIf(apex -> !context.suffixes().local().has(apex));
+    for (Name apex : context.suffixes().local().all().toList()) {
+      Claim claim = Deeds.nearest(apex, claims::get);
+      if (claim == null || !mayConceal(claim)) {
+        charted.add(apex);
+      } else if (!charted.contains(apex)) {
+        unsure.computeIfAbsent(claim.suffix(), _ -> new TreeSet<>()).add(apex);
+      }
+    }
+    SortedSet<Name> none = Collections.emptySortedSet();
+    claims.replaceAll(
+        (suffix, claim) ->
+            new Claim(
+                suffix,
+                claim.island(),
+                claim.state(),
+                List.copyOf(taken.getOrDefault(suffix, none)),
+                List.copyOf(unsure.getOrDefault(suffix, none))));
   }
 
   /** Whether a zone that has left its origin's list may still exist under this claim. */

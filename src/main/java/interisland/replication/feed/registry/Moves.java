@@ -201,6 +201,9 @@ public final class Moves {
   }
 
   public void replaced(Name apex) {
+    if (context.suffixes().local().everHad(apex)) {
+      registry.claims.reviewSoon();
+    }
     if (ceded.contains(apex)
         || (context.zone(apex) == null && context.suffixes().local().everHad(apex))) {
       vacated.add(apex);
@@ -255,7 +258,9 @@ public final class Moves {
       if (zone != null && zone.info().origin().equals(context.island())) {
         continue;
       }
-      ceded.remove(apex);
+      if (ceded.remove(apex)) {
+        registry.claims.replicaGone(apex);
+      }
       Feed feed = holdersFeed(apex);
       Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
       if (feed != null && listing != null) {

@@ -1,5 +1,7 @@
 package interisland.replication.feed.registry;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
@@ -9,6 +11,8 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.federation.Deed;
 import interisland.origin.serial.Ceiling;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param hidden the patterns that hide zones under the suffix
  * @param followed the zones that other islands hold whole. The papers of 0.5.0 give null
  * @param settings those of the zones that have unusual ones. The papers of 0.5.0 give null
+ * @param overlapped the zones at whose apex a zone above has a name too. The papers of 0.5.0 give
+ *     null
  */
 public record Papers(
     boolean closed,
     List<ZonePattern> hidden,
     List<Apex> apexes,
     @Nullable FollowerTable followed,
-    @Nullable List<ZoneSettings> settings) {
+    @Nullable List<ZoneSettings> settings,
+    @Nullable List<Name> overlapped) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
 
@@ -69,7 +76,7 @@ public record Papers(
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-    this(closed, hidden, apexes, null, null);
+    this(closed, hidden, apexes, null, null, null);
   }
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
@@ -86,6 +93,11 @@ public record Papers(
         .orElse(null);
   }
 
+  /** Whether a whole zone has more at or below an apex than a delegation. */
+  public static boolean hasNamesAt(Zone above, Name apex) {
+    return above.exists(apex) && requireNonNull(above.verdict(apex)).kind() == Verdict.Kind.EXISTS;
+  }
+
   public static byte[] brief(byte[] digest) {
     return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
   }
@@ -94,7 +106,7 @@ public record Papers(
   public byte @Nullable [] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
     if (plain.length > Directory.MAX_PAPERS_BYTES && followed != null) {
-      return new Papers(closed, hidden, apexes, null, settings).toBytes();
+      return new Papers(closed, hidden, apexes, null, settings, overlapped).toBytes();
     }
     if (plain.length > Directory.MAX_PAPERS_BYTES && settings != null) {
       return new Papers(closed, hidden, apexes).toBytes();

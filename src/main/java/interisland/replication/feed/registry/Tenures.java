@@ -54,6 +54,10 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> formerCuts = new TreeSet<>();
 
+    /** The local zones that have known all the cuts below them, and so have those former cuts. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> chartedLocalZones = new TreeSet<>();
+
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     public SortedSet<Name> released = new TreeSet<>();
 

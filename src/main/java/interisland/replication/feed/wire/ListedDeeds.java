@@ -8,6 +8,7 @@ import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.zone.Zone;
+import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.MergedNames;
 import java.util.Collection;
 import java.util.List;
@@ -38,7 +39,7 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
     /** Another island holds the names. */
     AWAY,
     HELD,
-    /** The origin holds the names, and its root or {@code arpa} zone has some of them. */
+    /** The origin holds the names, and its root or {@code arpa} zone may have some of them. */
     MERGED,
     /** Only among the changes to a list: the suffix has left it. */
     GONE
@@ -66,6 +67,24 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
       }
     }
     return new ListedDeeds(entries);
+  }
+
+  /** With the private names of the origin's catch-alls, each as a merged suffix under its deed. */
+  public ListedDeeds withPrivate(Collection<Name> names) {
+    NavigableMap<Name, Entry> all = new TreeMap<>(entries);
+    for (Name name : names) {
+      Entry above = Deeds.nearest(name, entries::get);
+      if (above != null && above.standing != Standing.AWAY) {
+        all.putIfAbsent(name, new Entry(Standing.MERGED, above.since));
+      }
+    }
+    return new ListedDeeds(all);
+  }
+
+  public List<Name> privateNames() {
+    return entries.keySet().stream()
+        .filter(name -> isMerged(name) && LocalZones.covers(Name.ROOT, name))
+        .toList();
   }
 
   /** What a list that differs from this one at these suffixes needs to become equal. */
@@ -102,6 +121,15 @@ public record ListedDeeds(NavigableMap<Name, Entry> entries) {
   public boolean speaksFor(Name name, Deed deed) {
     Entry entry = Deeds.nearest(name, entries::get);
     return entry != null && entry.standing != Standing.AWAY && entry.since == deed.since();
+  }
+
+  /** Whether the name came back under a later deed below this one, which an excerpt may lack. */
+  public boolean hasRegained(Name name, Deed deed) {
+    Entry entry = Deeds.nearest(name, entries::get);
+    return entry != null
+        && entry.standing != Standing.AWAY
+        && entry.since > deed.since()
+        && speaksFor(deed.suffix(), deed);
   }
 
   public boolean isAway(Name suffix) {
