@@ -64,6 +64,11 @@ public final class Admission {
     for (Rr record : added) {
       check(apex, record);
     }
+    checkBeside(apex, owner, added, all);
+  }
+
+  /** Refuses a name's new records beside all that it is to own. */
+  static void checkBeside(Name apex, Name owner, List<Rr> added, List<Rr> all) {
     if (all.size() > 1) {
       if (!owner.equals(apex)) {
         checkApart(owner, Type.DNAME, Type.NS, added, all);

@@ -106,7 +106,7 @@ final class Contents {
     }
     cutLengths |= flags == 0 ? 0 : 1L << (to - from);
     byte[] before =
-        written == null || node.recordsTo() < Patch.MIN_ENTRY_BYTES
+        written == null || length == 0 || node.recordsTo() < Patch.MIN_ENTRY_BYTES
             ? null
             : Arrays.copyOf(node.bytes(), node.recordsTo());
     node.set(name, from, apexAt, flags, node.children(), records, 0, length);

@@ -27,6 +27,7 @@ final class EntryRedoer {
       prefetcher.fetchNames(writer.latest(), hashes, count);
       write(bytes, count, writer, overwrites);
     }
+    node.release();
   }
 
   /** Notes the next few entries, and returns how many. */

@@ -4,7 +4,6 @@ import interisland.dns.Name;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -67,10 +66,13 @@ final class HeldShards implements AutoCloseable {
   private void writeFrame(Shard shard, ZoneFrames.Writer out) throws IOException {
     MemorySegment scratch = out.scratch(shard.capacity());
     int length = shard.save(scratch.address(), version);
-    out.write(
-        length > 0
-            ? scratch.asSlice(0, length).asByteBuffer()
-            : ByteBuffer.wrap(shard.image(apex, version).pack(ShardImage.Room.SERVING, 0, false)));
+    if (length == 0) {
+      ShardImage image = shard.image(apex, version);
+      length = image.length(ShardImage.Room.SERVING);
+      scratch = out.scratch(length);
+      image.write(ShardImage.Room.SERVING, scratch);
+    }
+    out.write(scratch.asSlice(0, length).asByteBuffer());
   }
 
   private void requireAllHeld() {

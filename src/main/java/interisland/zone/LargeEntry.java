@@ -21,9 +21,6 @@ final class LargeEntry {
 
   private static final int BYTES_A_MARK = 1 << 10;
 
-  /** Enough to tell where an entry's records start. */
-  private static final int MAX_START_BYTES = Name.MAX_BYTES + 16;
-
   private static final int MIN_REPLY_BYTES_A_RECORD = 11;
 
   /** The types that steer a lookup, whichever is asked for. */
@@ -57,7 +54,8 @@ final class LargeEntry {
     this.address = address;
     this.size = size;
     Node start = new Node();
-    MemorySegment.copy(ALL, JAVA_BYTE, address, start.reserve(MAX_START_BYTES), 0, MAX_START_BYTES);
+    MemorySegment.copy(
+        ALL, JAVA_BYTE, address, start.reserve(Node.OUTLINE_BYTES), 0, Node.OUTLINE_BYTES);
     start.parse();
     recordsFrom = start.recordsFrom();
     IntStream.Builder found = IntStream.builder();

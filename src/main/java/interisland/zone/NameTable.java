@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,10 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
   }
 
-  /** The wanted names. Their order depends on the names alone, so it is the same on every node. */
+  /**
+   * The names whose {@link Node#outline} is wanted. Their order depends on the names alone, so it
+   * is the same on every node.
+   */
   Iterable<Name> names(Predicate<Node> wanted) {
     return () -> layout.shards().stream().flatMap(shard -> names(shard, wanted)).iterator();
   }
@@ -92,14 +96,10 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
   }
 
-  /** A compact image of each shard, made as it is asked for. */
-  Stream<ShardImage> images() {
-    return layout.shards().stream().map(this::image);
-  }
-
-  ShardImage image(Shard shard) {
+  /** Makes something of a shard's image, which must not be kept. */
+  <T> T fromImage(Shard shard, Function<ShardImage, T> maker) {
     try {
-      return shard.image(apex, version);
+      return maker.apply(shard.image(apex, version));
     } finally {
       Reference.reachabilityFence(layout);
     }
@@ -108,9 +108,9 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
   private Stream<Name> names(Shard shard, Predicate<Node> wanted) {
     List<Name> names = new ArrayList<>();
     try {
-      shard.forEach(
+      shard.forEachOutline(
           version,
-          node -> {
+          (node, _) -> {
             if (wanted.test(node)) {
               names.add(node.name(apex));
             }
@@ -123,13 +123,23 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
   }
 
   private RecordBatch records(Shard shard) {
-    RecordBatch records = new RecordBatch(apex, shard.capacity());
     try {
-      shard.forEach(version, records::add);
+      RecordBatch records = new RecordBatch(apex, batchBytes(shard));
+      shard.forEachOutline(version, records::add);
+      return records;
     } finally {
       Reference.reachabilityFence(layout);
     }
-    return records;
+  }
+
+  /** A heavy shard may have several dead versions of a large name, so its live ones are counted. */
+  private int batchBytes(Shard shard) {
+    if (shard.capacity() <= ShardImage.HEAVY_BYTES) {
+      return shard.capacity();
+    }
+    int[] bytes = {0};
+    shard.forEachOutline(version, (node, _) -> bytes[0] += node.entryBytes + Integer.BYTES);
+    return bytes[0];
   }
 
   static long lowestHash(int tag) {

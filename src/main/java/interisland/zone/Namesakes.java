@@ -79,6 +79,13 @@ public final class Namesakes {
     return rank;
   }
 
+  /** Lets go of large entries. What was found must not be read again. */
+  public void release() {
+    for (Found each : found) {
+      each.node.release();
+    }
+  }
+
   void begin(Name zone, int sought) {
     apex = zone;
     tag = sought;

@@ -40,6 +40,14 @@ public final class Node {
   private static final int FOREIGN = 32;
   private static final int FOREIGN_HEADER_BYTES = 5;
 
+  /** Enough for the longest key and what follows it, up to the start of the first record. */
+  static final int OUTLINE_BYTES = Name.MAX_BYTES + 16;
+
+  /** The most room that is kept beyond the entry's own. */
+  private static final int MAX_SPARE_BYTES = 256 << 10;
+
+  private static final int FIRST_BYTES = 128;
+
   /** Where {@link NameTable#seek} found the entry, or the complement of where it would go. */
   int slot;
 
@@ -48,11 +56,24 @@ public final class Node {
 
   int replyBytes;
 
-  private byte[] bytes = new byte[128];
+  /** See {@link #outline}. */
+  boolean outline;
+
+  /** The size of the whole entry, of which an outline has the start. */
+  int entryBytes;
+
+  private byte[] bytes = new byte[FIRST_BYTES];
   private int size;
   private int flags;
   private int recordsFrom;
   private int ownerOffset;
+
+  /** A node that takes only the start of each entry, so its records must not be read. */
+  static Node outline() {
+    Node node = new Node();
+    node.outline = true;
+    return node;
+  }
 
   /**
    * From now on, takes from a {@link LargeEntry} only what a reply of this size needs. With a size
@@ -150,19 +171,31 @@ public final class Node {
   }
 
   /** Gives room for an entry of this size. Call {@link #parse} once it is there. */
-  byte[] reserve(int entryBytes) {
-    if (entryBytes > bytes.length) {
-      bytes = new byte[entryBytes + entryBytes / 2];
+  byte[] reserve(int wanted) {
+    if (wanted > bytes.length || bytes.length - wanted > 2 * MAX_SPARE_BYTES) {
+      release(); // so that the old array and the new need not fit the heap together
+      bytes = new byte[withSpare(Math.max(wanted, FIRST_BYTES))];
     }
-    size = entryBytes;
+    size = wanted;
     return bytes;
+  }
+
+  private static int withSpare(int size) {
+    return size + Math.min(size / 2, MAX_SPARE_BYTES);
+  }
+
+  /** Lets go of a large entry. The node must be filled again before it is read. */
+  void release() {
+    if (bytes.length > MAX_SPARE_BYTES) {
+      bytes = new byte[FIRST_BYTES];
+    }
   }
 
   /** Gives more room, after what is there. */
   byte[] extend(int moreBytes) {
     size += moreBytes;
     if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, size + size / 2);
+      bytes = Arrays.copyOf(bytes, withSpare(size));
     }
     return bytes;
   }

@@ -24,7 +24,7 @@ final class Patch {
 
   private Patch() {}
 
-  /** The patch from one entry to the next, or {@code after} itself if that is no longer. */
+  /** The patch from one entry to the next, or {@code after} itself if a patch is of no use. */
   static Node between(byte[] before, Node after) {
     byte[] bytes = after.bytes();
     int size = after.recordsTo();
@@ -48,7 +48,7 @@ final class Patch {
     }
     ByteWriter out =
         new ByteWriter().raw(bytes, 0, 1 + after.keyLength()).u8(Node.PATCH).u32(head).u32(tail);
-    if (head + tail <= out.size()) {
+    if (head + tail <= out.size() || size - head - tail > ZoneEditor.MAX_CHANGE_BYTES) {
       return after;
     }
     out.raw(bytes, head, size - head - tail);

@@ -1,9 +1,13 @@
 package interisland.zone;
 
+import static interisland.zone.OffHeap.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,15 +32,16 @@ public final class RecordBatch {
     names = new ByteWriter(expectedBytes);
   }
 
-  void add(Node entry) {
+  /** Takes the entry at an address, given its {@link Node#outline}. */
+  void add(Node entry, long address) {
     int key = 1 + entry.keyLength();
-    int length = entry.recordsTo() - entry.recordsFrom();
+    int length = entry.entryBytes - entry.recordsFrom();
     if (length > 0) {
       int at = names.extend(key + Integer.BYTES + length);
       System.arraycopy(entry.bytes(), 0, bytes(), at, key);
       Wire.putU32(bytes(), at + key, length);
-      System.arraycopy(
-          entry.bytes(), entry.recordsFrom(), bytes(), at + key + Integer.BYTES, length);
+      MemorySegment.copy(
+          ALL, JAVA_BYTE, address + entry.recordsFrom(), bytes(), at + key + Integer.BYTES, length);
     }
   }
 

@@ -3,6 +3,7 @@ package interisland.zone;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.List;
  */
 public final class Records {
   public static final int HEADER_BYTES = 8;
+
+  /** An object for each record takes several times the room of a small one. */
+  private static final int MAX_UNPACKED_BYTES = 256 << 10;
 
   private Records() {}
 
@@ -51,10 +55,37 @@ public final class Records {
   public static List<Rr> unpack(Name owner, byte[] bytes, int from, int to) {
     List<Rr> records = new ArrayList<>(4);
     for (int at = from; at < to; at = next(bytes, at)) {
-      byte[] data = Arrays.copyOfRange(bytes, at + HEADER_BYTES, next(bytes, at));
-      records.add(new Rr(owner, type(bytes, at), ttl(bytes, at), data));
+      records.add(read(owner, bytes, at));
     }
     return records;
+  }
+
+  static Rr read(Name owner, byte[] bytes, int at) {
+    byte[] data = Arrays.copyOfRange(bytes, at + HEADER_BYTES, next(bytes, at));
+    return new Rr(owner, type(bytes, at), ttl(bytes, at), data);
+  }
+
+  /**
+   * As {@link #unpack}, but a long list unpacks each record when it is asked for. So neither the
+   * list nor the bytes may be changed.
+   */
+  static List<Rr> list(Name owner, byte[] bytes, int from, int to) {
+    if (to - from <= MAX_UNPACKED_BYTES) {
+      return unpack(owner, bytes, from, to);
+    }
+    int[] starts = new int[count(bytes, from, to)];
+    Arrays.setAll(starts, i -> i == 0 ? from : next(bytes, starts[i - 1]));
+    return new AbstractList<>() {
+      @Override
+      public Rr get(int index) {
+        return read(owner, bytes, starts[index]);
+      }
+
+      @Override
+      public int size() {
+        return starts.length;
+      }
+    };
   }
 
   /** The order of one owner's records, as {@link Rr#compareTo}. */

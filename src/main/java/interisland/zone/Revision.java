@@ -75,6 +75,11 @@ public final class Revision {
     return contents.put(name, from, to, hash, records, length, scratch);
   }
 
+  /** Lets go of the entry that was sought last, if it is large. */
+  public void release() {
+    scratch.release();
+  }
+
   /** As {@link Zone#verdict}, in a partial replica. */
   public @Nullable Verdict verdict(Name name) {
     return new TableZone(latest(), baseSummary, UNSHOWN, head, soa).verdict(name);

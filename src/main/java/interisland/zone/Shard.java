@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +91,10 @@ final class Shard {
   @SuppressWarnings("UnusedVariable")
   private int fetched;
 
-  /** Copies a block that {@link ShardImage#pack} or {@link #save} made. */
+  /**
+   * Copies a block of this length. If the array is shorter, the caller is to write the rest at
+   * {@link #address}.
+   */
   Shard(byte[] block, int length, boolean secret, OffHeap.Place place) {
     this.secret = secret;
     depth = Wire.u32(block, 0);
@@ -102,7 +106,7 @@ final class Shard {
     packedEnd = Objects.checkIndex(length, capacity);
     end = length;
     address = OffHeap.allocate(capacity, place);
-    MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, length);
+    MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, Math.min(length, block.length));
   }
 
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
@@ -344,6 +348,23 @@ final class Shard {
     }
   }
 
+  /** Gives the {@link Node#outline} of each live entry, and the address of the whole. */
+  void forEachOutline(long version, ObjLongConsumer<Node> visitor) {
+    Node node = Node.outline();
+    for (int slot = 0; slot < slots; slot++) {
+      int word = word(slot);
+      if (isLive(word, version, node)) {
+        int offset = visible(word & offsetMask, version);
+        visitor.accept(node, address + offset + sizeBytes(node.entryBytes));
+      }
+    }
+  }
+
+  /** The length of the size that precedes an entry. */
+  static int sizeBytes(int entryBytes) {
+    return entryBytes < LONG_SIZE ? 1 : 1 + Integer.BYTES;
+  }
+
   /** The entries of a version that were appended after an earlier one. */
   void forEachBetween(long earlier, long version, Consumer<Node> visitor) {
     Node node = new Node();
@@ -363,15 +384,14 @@ final class Shard {
     return (long) prefix << (Integer.SIZE - depth);
   }
 
+  /** The image lasts as long as this shard. */
   ShardImage image(Name apex, long version) {
-    ShardImage image = new ShardImage(depth, prefix, capacity, slots);
+    ShardImage image = new ShardImage(depth, prefix, slots);
     byte[] name = new byte[Name.MAX_BYTES];
-    forEach(
+    forEachOutline(
         version,
-        node -> {
-          long hash = Name.hash(name, 0, node.copyName(apex, name));
-          image.add(hash, node.bytes(), 0, node.recordsTo());
-        });
+        (node, at) ->
+            image.add(Name.hash(name, 0, node.copyName(apex, name)), at, node.entryBytes));
     return image;
   }
 
@@ -541,7 +561,9 @@ final class Shard {
         return true;
       }
     }
-    MemorySegment.copy(ALL, JAVA_BYTE, at, into.reserve(size), 0, size);
+    into.entryBytes = size;
+    int copied = into.outline ? Math.min(size, Node.OUTLINE_BYTES) : size;
+    MemorySegment.copy(ALL, JAVA_BYTE, at, into.reserve(copied), 0, copied);
     into.parse();
     return true;
   }

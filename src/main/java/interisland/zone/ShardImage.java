@@ -1,11 +1,18 @@
 package interisland.zone;
 
+import static interisland.zone.OffHeap.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import interisland.dns.Wire;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** The live entries of one version of a shard, on the heap, on their way into a new block. */
+/**
+ * The places of the live entries of one version of a shard, on their way into a new block. The
+ * entries never pass through the heap, so the shard must be kept until they have been copied.
+ */
 final class ShardImage {
   /** Bounds the pause of one repacking. */
   static final int SPLIT_BYTES = 192 << 10;
@@ -13,7 +20,9 @@ final class ShardImage {
   /** Fewer entries are left together, since parting them deepens the layout of the whole table. */
   private static final int MIN_SPLIT_ENTRIES = 16;
 
-  /** Bounds what a shard holds beside its largest entry, as it passes through the heap whole. */
+  /**
+   * Bounds what a shard holds beside its largest entry, as a load takes it through the heap whole.
+   */
   static final int HEAVY_BYTES = 4 << 20;
 
   /** Below the bits of a tag, so that its names share a shard. */
@@ -58,33 +67,22 @@ final class ShardImage {
 
   private final int depth;
   private final int prefix;
-  private final byte[] entries;
   private final long[] hashes;
-  private final int[] starts;
+  private final long[] starts;
   private final int[] lengths;
   private int count;
   private int bytes;
   private int largest;
 
-  ShardImage(int depth, int prefix, int maxBytes, int maxEntries) {
-    this(depth, prefix, new byte[maxBytes], maxEntries);
-  }
-
-  private ShardImage(int depth, int prefix, byte[] entries, int maxEntries) {
+  ShardImage(int depth, int prefix, int maxEntries) {
     this.depth = depth;
     this.prefix = prefix;
-    this.entries = entries;
     hashes = new long[maxEntries];
-    starts = new int[maxEntries];
+    starts = new long[maxEntries];
     lengths = new int[maxEntries];
   }
 
-  void add(long hash, byte[] entry, int from, int length) {
-    System.arraycopy(entry, from, entries, bytes, length);
-    list(hash, bytes, length);
-  }
-
-  /** This image, or its parts if it has grown too large. They share its bytes. */
+  /** This image, or its parts if it has grown too large. */
   List<ShardImage> split() {
     if (bytes - largest > HEAVY_BYTES && canBeParted()) {
       return halves().stream().flatMap(half -> half.split().stream()).toList();
@@ -99,16 +97,25 @@ final class ShardImage {
         : halves;
   }
 
-  /** Lays out a {@link Shard}'s block, with room for one more entry of the given size at least. */
-  byte[] pack(Room room, int nextEntryBytes, boolean secret) {
-    int slots = (int) ((long) count * room.slotsPercent / 100) + MIN_SPARE_SLOTS;
-    int at = Shard.HEADER_BYTES + slots * Integer.BYTES;
-    long length = (long) at + bytes + count;
+  private int slots(Room room) {
+    return (int) ((long) count * room.slotsPercent / 100) + MIN_SPARE_SLOTS;
+  }
+
+  /** The length of the block, without its spare room. */
+  int length(Room room) {
+    long length = Shard.HEADER_BYTES + (long) slots(room) * Integer.BYTES + bytes;
     for (int i = 0; i < count; i++) {
-      length += lengths[i] >= Shard.LONG_SIZE ? Integer.BYTES : 0;
+      length += Shard.sizeBytes(lengths[i]);
     }
-    int capacity = room.capacity(length, prefix, depth, nextEntryBytes);
-    byte[] block = new byte[(int) length];
+    return Math.toIntExact(length);
+  }
+
+  /** The header and index of a block with room for one more entry of the given size at least. */
+  private byte[] index(Room room, int nextEntryBytes, boolean secret) {
+    int slots = slots(room);
+    int at = Shard.HEADER_BYTES + slots * Integer.BYTES;
+    int capacity = room.capacity(length(room), prefix, depth, nextEntryBytes);
+    byte[] block = new byte[at];
     ByteBuffer.wrap(block)
         .putInt(depth)
         .putInt(prefix)
@@ -119,8 +126,7 @@ final class ShardImage {
     // Each search goes on from the last one with that home, or namesakes would cost their square.
     int[] passed = new int[slots];
     for (int i = 0; i < count; i++) {
-      long hash =
-          secret ? SecretHash.of(entries, starts[i] + 1, entries[starts[i]] & 0xff) : hashes[i];
+      long hash = secret ? secretHash(starts[i]) : hashes[i];
       int home = Shard.home(hash, slots);
       int slot = home + passed[home] - (home + passed[home] < slots ? 0 : slots);
       while (Wire.u32(block, Shard.HEADER_BYTES + slot * Integer.BYTES) != 0) {
@@ -129,29 +135,51 @@ final class ShardImage {
       }
       int word = Shard.fingerprint(hash, offsetMask) | at;
       Wire.putU32(block, Shard.HEADER_BYTES + slot * Integer.BYTES, word);
-      int size = lengths[i];
-      block[at++] = (byte) Math.min(size, Shard.LONG_SIZE);
-      if (size >= Shard.LONG_SIZE) {
-        Wire.putU32(block, at, size);
-        at += Integer.BYTES;
-      }
-      System.arraycopy(entries, starts[i], block, at, size);
-      at += size;
+      at += Shard.sizeBytes(lengths[i]) + lengths[i];
     }
     return block;
   }
 
+  private static long secretHash(long entry) {
+    byte[] key = ALL.asSlice(entry + 1, ALL.get(JAVA_BYTE, entry) & 0xff).toArray(JAVA_BYTE);
+    return SecretHash.of(key, 0, key.length);
+  }
+
+  private void copyEntries(long address) {
+    long at = address;
+    for (int i = 0; i < count; i++) {
+      int size = Shard.sizeBytes(lengths[i]);
+      int stored = size + lengths[i];
+      MemorySegment.copy(ALL, starts[i] - size, ALL, at, stored);
+      at += stored;
+    }
+  }
+
+  /** Writes a {@link Shard}'s block to memory of its {@link #length}. */
+  void write(Room room, MemorySegment block) {
+    byte[] index = index(room, 0, false);
+    MemorySegment.copy(index, 0, block, JAVA_BYTE, 0, index.length);
+    copyEntries(block.address() + index.length);
+  }
+
   Shard toShard(Room room, int nextEntryBytes, OffHeap.Place place) {
-    byte[] block = pack(room, nextEntryBytes, false);
-    Shard shard = new Shard(block, block.length, false, place);
+    Shard shard = toShard(room, nextEntryBytes, false, place);
     if (!shard.isClogged()) {
       return shard;
     }
     shard.discard();
-    return new Shard(pack(room, nextEntryBytes, true), block.length, true, place);
+    return toShard(room, nextEntryBytes, true, place);
   }
 
-  private void list(long hash, int start, int length) {
+  private Shard toShard(Room room, int nextEntryBytes, boolean secret, OffHeap.Place place) {
+    byte[] index = index(room, nextEntryBytes, secret);
+    Shard shard = new Shard(index, length(room), secret, place);
+    copyEntries(shard.address + index.length);
+    return shard;
+  }
+
+  /** Lists the entry at an address, where it follows its size. */
+  void add(long hash, long start, int length) {
     hashes[count] = hash;
     starts[count] = start;
     lengths[count++] = length;
@@ -167,10 +195,10 @@ final class ShardImage {
   private List<ShardImage> halves() {
     List<ShardImage> halves =
         List.of(
-            new ShardImage(depth + 1, prefix * 2, entries, count),
-            new ShardImage(depth + 1, prefix * 2 + 1, entries, count));
+            new ShardImage(depth + 1, prefix * 2, count),
+            new ShardImage(depth + 1, prefix * 2 + 1, count));
     for (int i = 0; i < count; i++) {
-      halves.get(hashes[i] << depth < 0 ? 1 : 0).list(hashes[i], starts[i], lengths[i]);
+      halves.get(hashes[i] << depth < 0 ? 1 : 0).add(hashes[i], starts[i], lengths[i]);
     }
     return halves;
   }

@@ -45,12 +45,16 @@ final class TableWriter {
 
   static TableWriter empty(Name apex, Room room) {
     return new TableWriter(
-        apex, List.of(new ShardImage(0, 0, 0, 0).toShard(room, 0, Place.ANYWHERE)), room);
+        apex, List.of(new ShardImage(0, 0, 0).toShard(room, 0, Place.ANYWHERE)), room);
   }
 
   static TableWriter copyOf(NameTable table) {
     List<Shard> shards =
-        table.images().map(image -> image.toShard(Room.SERVING, 0, Place.ANYWHERE)).toList();
+        table.layout().shards().stream()
+            .map(
+                shard ->
+                    table.fromImage(shard, image -> image.toShard(Room.SERVING, 0, Place.ANYWHERE)))
+            .toList();
     TableWriter copy = new TableWriter(table.apex(), shards, Room.BUSY);
     copy.signing = table.signing();
     return copy;
@@ -88,7 +92,7 @@ final class TableWriter {
     frozen = null;
     apexUnread |= entry.keyLength() == 0;
     if (signing != null) {
-      signing = signing.changed(held(hash, entry), entry);
+      signing = signing.changed(held(hash, entry, new Node()), entry);
     }
     for (int slot = entry.slot; ; ) {
       ShardMap layout = next.layout();
@@ -180,13 +184,12 @@ final class TableWriter {
   private int makeRoom(Shard full, long hash, Node entry) {
     churn += full.capacity();
     renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
-    return held(hash, entry).slot;
+    return held(hash, entry, Node.outline()).slot;
   }
 
   /** What the table has in an entry's place, as {@link NameTable#seek} gives it. */
-  private Node held(long hash, Node entry) {
+  private Node held(long hash, Node entry, Node found) {
     byte[] name = entry.name(next.apex()).wire();
-    Node found = new Node();
     next.seek(name, 0, name.length, hash, found);
     return found;
   }
@@ -203,9 +206,12 @@ final class TableWriter {
   }
 
   private List<Shard> repacked(Shard shard, Room spare, int nextEntryBytes, Place place) {
-    return next.image(shard).split().stream()
-        .map(image -> image.toShard(spare, nextEntryBytes, place))
-        .toList();
+    return next.fromImage(
+        shard,
+        image ->
+            image.split().stream()
+                .map(part -> part.toShard(spare, nextEntryBytes, place))
+                .toList());
   }
 
   private void replace(Shard shard, List<Shard> parts) {

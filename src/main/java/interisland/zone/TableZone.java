@@ -166,18 +166,20 @@ final class TableZone implements Zone {
   @Override
   public List<Rr> at(Name owner) {
     Node node = new Node();
-    return whole() && table.read(owner, node) ? node.records(owner) : List.of();
+    return whole() && table.read(owner, node)
+        ? Records.list(owner, node.bytes(), node.recordsFrom(), node.recordsTo())
+        : List.of();
   }
 
   @Override
   public int entryBytes(Name name) {
-    Node node = new Node();
-    return table.read(name, node) ? node.recordsTo() : 0;
+    Node node = Node.outline();
+    return table.read(name, node) ? node.entryBytes : 0;
   }
 
   @Override
   public boolean exists(Name name) {
-    return whole() && (name.equals(apex()) || table.read(name, new Node()));
+    return whole() && (name.equals(apex()) || table.read(name, Node.outline()));
   }
 
   @Override

@@ -19,9 +19,9 @@ final class TagIndex {
 
   TagIndex(Name apex, Shard shard, long version) {
     this.apex = apex;
-    shard.forEach(
+    shard.forEachOutline(
         version,
-        node -> {
+        (node, _) -> {
           if (node.hasRecords()) {
             names.add(node.name(apex));
           }

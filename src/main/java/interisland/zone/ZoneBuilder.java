@@ -1,16 +1,14 @@
 package interisland.zone;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -20,8 +18,13 @@ import org.xbill.DNS.Type;
  * takes the lowest (RFC 2181, 5.2). The zone may be installed in any number of editors.
  */
 public final class ZoneBuilder implements ZoneEditor.Builder {
-  /** A name with more records waits on the heap, so that adding to it again and again is cheap. */
-  private static final int CROWDED_RECORDS = 64;
+  /** More records for a larger name wait on the heap, so that adding again and again is cheap. */
+  private static final int CROWDED_BYTES = 2 << 10;
+
+  /** Once the records that wait take about this much heap, they all go into the table. */
+  private static final int MAX_WAITING_BYTES = 4 << 20;
+
+  private static final int HEAP_BYTES_A_RECORD = 64;
 
   private static final ZoneInfo NO_INFO = new ZoneInfo("", 0, ZoneInfo.WITH_ORIGIN, false);
   private static final Head NO_HEAD = new Head(0, 0, new byte[0], new byte[0]);
@@ -32,7 +35,9 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   private final Map<Name, List<Rr>> waiting = new LinkedHashMap<>();
   private final List<Rr> run = new ArrayList<>();
   private final List<Name> dnames = new ArrayList<>();
-  private final Node node = new Node();
+  private final Node outline = Node.outline();
+  private long waitingBytes;
+  private long runBytes;
   private @Nullable Rr soa;
   private @Nullable Refusal fault;
   private @Nullable Name faultyOwner;
@@ -64,6 +69,11 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
         endRun();
       }
       run.add(record);
+      runBytes += HEAP_BYTES_A_RECORD + record.data().length;
+      if (waitingBytes + runBytes > MAX_WAITING_BYTES) {
+        endRun();
+        storeWaiting();
+      }
     }
   }
 
@@ -110,7 +120,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
       throw new Refusal(Refusal.Reason.INVALID, apex + " has no SOA record");
     }
     ZoneRules.checkSoa(apex, soa);
-    waiting.forEach(this::store);
+    storeWaiting();
     for (Name owner : dnames) {
       if (fault == null && hasNamesBelow(owner)) {
         fault = Admission.namesBelowDname(owner);
@@ -132,12 +142,12 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   private boolean hasNamesBelow(Name owner) {
     NameTable table = contents.writer().latest();
     if (!owner.equals(apex)) {
-      return table.read(owner, node) && node.children() > 0;
+      return table.read(owner, outline) && outline.children() > 0;
     }
+    Zone zone = version(table);
     for (Name name : table.names(Node::hasRecords)) {
       if (!name.equals(apex)
-          && table.read(name, node)
-          && !node.records(name).stream()
+          && !zone.at(name).stream()
               .allMatch(each -> each.type() == Type.NSEC3 || each.type() == Type.RRSIG)) {
         return true;
       }
@@ -147,61 +157,52 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   private void endRun() {
     Name owner = run.getFirst().owner();
-    List<Rr> earlier = waiting.get(owner);
-    if (earlier != null) {
-      earlier.addAll(run);
+    if (waiting.containsKey(owner)
+        || (contents.writer().latest().read(owner, outline)
+            && outline.entryBytes > CROWDED_BYTES)) {
+      waiting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(run);
+      waitingBytes += runBytes;
     } else {
-      if (contents.writer().latest().read(owner, node)) {
-        run.addAll(node.records(owner));
-      }
-      if (run.size() > CROWDED_RECORDS) {
-        waiting.put(owner, new ArrayList<>(run));
-      } else {
-        store(owner, run);
-      }
+      store(owner, run);
     }
     run.clear();
+    runBytes = 0;
   }
 
-  private void store(Name owner, List<Rr> records) {
+  /** The apex always waits, since only the end shows whether it has its NS record. */
+  private void storeWaiting() {
+    waiting.forEach(this::store);
+    waiting.clear();
+    waiting.put(apex, new ArrayList<>());
+    waitingBytes = 0;
+  }
+
+  /** Adds records to those that the table has for their name. */
+  private void store(Name owner, List<Rr> added) {
     if (fault != null) {
       return;
     }
     try {
-      List<Rr> tidy = records.size() > 1 ? tidy(records) : records;
+      Collections.sort(added);
+      added.forEach(admitting ? record -> Admission.check(apex, record) : ZoneRules::checkRecord);
+      byte[] name = owner.wire();
+      ZoneRules.checkWithin(apex, name, 0, owner.length());
+      contents.writer().latest().seek(name, 0, owner.length(), owner.hash(), scratch);
+      ByteWriter all = RecordUnion.of(owner, scratch, Records.pack(added));
       if (admitting) {
-        Admission.check(apex, owner, tidy, tidy);
-        if (Admission.has(tidy, Type.DNAME)) {
+        Admission.checkBeside(apex, owner, added, Records.list(owner, all.array(), 0, all.size()));
+        if (Admission.has(added, Type.DNAME)) {
           dnames.add(owner);
         }
       }
-      contents.put(owner, ZoneRules.check(apex, owner, tidy), scratch);
+      if (finished || !owner.equals(apex) || all.size() > ZoneRules.MAX_OWNER_BYTES) {
+        ZoneRules.check(apex, name, 0, owner.length(), all.array(), all.size());
+      }
+      contents.put(name, 0, owner.length(), owner.hash(), all.array(), all.size(), scratch);
     } catch (Refusal refusal) {
       fault = refusal;
       faultyOwner = owner;
     }
-  }
-
-  /** Sorts one name's records, drops repeats, and gives each set one TTL. */
-  private static List<Rr> tidy(List<Rr> records) {
-    Collections.sort(records);
-    List<Rr> tidy = new ArrayList<>(records.size());
-    for (int from = 0, to = 0; from < records.size(); from = to) {
-      int type = records.get(from).type();
-      int ttl = Integer.MAX_VALUE;
-      for (; to < records.size() && records.get(to).type() == type; to++) {
-        ttl = Math.min(ttl, records.get(to).ttl());
-      }
-      Set<ByteBuffer> pointers = type == Type.PTR ? new TreeSet<>() : null;
-      for (Rr record : records.subList(from, to)) {
-        if (pointers != null
-            ? pointers.add(ByteBuffer.wrap(record.folded().data()))
-            : tidy.isEmpty() || !tidy.getLast().sameData(record)) {
-          boolean keep = record.ttl() == ttl || ZoneRules.isSignature(type);
-          tidy.add(keep ? record : new Rr(record.owner(), type, ttl, record.data()));
-        }
-      }
-    }
-    return tidy;
+    scratch.release();
   }
 }

@@ -68,7 +68,7 @@ final class ZoneFrames {
 
     MemorySegment scratch(int bytes) {
       if (scratch.byteSize() < bytes) {
-        scratch = arena.allocate(2L * bytes);
+        scratch = arena.allocate((long) bytes + Math.min(bytes, ShardImage.HEAVY_BYTES));
       }
       return scratch;
     }

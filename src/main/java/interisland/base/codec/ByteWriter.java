@@ -136,7 +136,8 @@ public final class ByteWriter {
     return size == bytes.length ? bytes : toBytes();
   }
 
-  private void reserve(int more) {
+  /** Makes room for this many more bytes at once, so that a large value is not grown in steps. */
+  public void reserve(int more) {
     if (more > bytes.length - size) {
       grow(more);
     }

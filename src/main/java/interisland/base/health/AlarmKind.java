@@ -239,8 +239,7 @@ public enum AlarmKind {
   ZONE_STOPPED(
       "A zone's next transaction has failed three times, so it [is tried again only now and"
           + " then](../design/feeds.md#a-zone-that-stops)",
-      "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"
-          + ". If the cause is the heap, give the gateways more memory instead: a full copy could end them"),
+      "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"),
   ZONE_UNSOUND(
       "A lone gateway's zone [does not fit its" + " digest](../design/cluster.md#comparing-states)",
       "Restart the gateway, which rebuilds it from the disk. If the alarm stays, [replace"

@@ -20,8 +20,8 @@ public enum Share {
   /** One request's body that is read whole. For a moment it is held twice. */
   BODY(4, 256),
 
-  /** One name's records before or after a transaction. They are held many times over. */
-  NAME(20, 48);
+  /** The records of a name that a transaction works on. They are held some four times over. */
+  NAME(8, 120);
 
   private final int parts;
   private final long maxBytes;

@@ -35,6 +35,16 @@ public interface ReplicatedLog {
 
   Role role();
 
+  /** This node's name among the members. */
+  default String ownName() {
+    return "";
+  }
+
+  /** Whether the newest voters that this node knows of have a member of that name. */
+  default boolean isVoter(String name) {
+    return true;
+  }
+
   /** Sends the leader a note outside the log. It may be lost, repeated or late. */
   default void tellLeader(byte[] note) {}
 

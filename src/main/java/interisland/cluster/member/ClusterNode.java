@@ -243,6 +243,16 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
+  public String ownName() {
+    return self.name();
+  }
+
+  @Override
+  public boolean isVoter(String name) {
+    return status().voters().stream().anyMatch(voter -> voter.name().equals(name));
+  }
+
+  @Override
   public boolean majorityKeepsUp() {
     return started().majorityKeepsUp();
   }

@@ -3,13 +3,12 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
-import interisland.base.heap.HeapBudget;
 import interisland.cluster.state.Command;
 import interisland.dns.Delta;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
-import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the commands that apply the deltas of the check that began at this time. Any thread may
  * call.
  */
-record Advances(Source source, long beganAt) {
+record Advances(Source source, long beganAt, NameRoom room) {
   /** A command takes deltas up to this many edits. */
   private static final int EDITS_A_COMMAND = 500;
 
@@ -64,7 +63,7 @@ record Advances(Source source, long beganAt) {
   private List<UpstreamCommand> parts(
       int serial, Delta delta, boolean current, @Nullable Zone ours) {
     boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
-    NameRoom.require(HeapBudget.PROCESS, ours, delta.adds());
+    room.requireToPropose(ours, delta.deletes(), delta.adds());
     List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
     List<UpstreamCommand> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {
@@ -78,7 +77,7 @@ record Advances(Source source, long beganAt) {
   /** Gives each command of the step to the next version in turn, and null after the last. */
   IntFunction<@Nullable Command<?>> series(Zone ours, Zone next, boolean current) {
     int serial = Serials.of(requireNonNull(ours.soa()));
-    DifferenceParts parts = new DifferenceParts(ours, next);
+    DifferenceParts parts = new DifferenceParts(ours, next, room);
     return index -> {
       if (!parts.hasNext()) {
         return null;

@@ -119,7 +119,7 @@ final class Check {
     this.source = source;
     apex = source.apex();
     beganAt = replica.clock().now();
-    advances = new Advances(source, beganAt);
+    advances = new Advances(source, beganAt, upstream.zones.nameRoom());
     turn = rounds.nextTurn();
   }
 

@@ -1,11 +1,10 @@
 package interisland.external.xfr;
 
-import interisland.base.heap.HeapBudget;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
-import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.Pieces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,11 +19,13 @@ import java.util.List;
 final class DifferenceParts implements Iterator<Pieces.Part> {
   private final Zone before;
   private final Zone after;
+  private final NameRoom room;
   private final Iterator<Name> oldNames;
   private final Iterator<Name> newNames;
   private final Deque<Pieces.Part> ready = new ArrayDeque<>();
 
-  DifferenceParts(Zone before, Zone after) {
+  DifferenceParts(Zone before, Zone after, NameRoom room) {
+    this.room = room;
     this.before = before;
     this.after = after;
     oldNames = before.names().iterator();
@@ -59,13 +60,17 @@ final class DifferenceParts implements Iterator<Pieces.Part> {
       if (old != held.isEmpty()) {
         int deleted = deletes.size();
         int added = adds.size();
-        Delta.compare(held, after.at(name), deletes, adds);
+        List<Rr> next = after.at(name);
+        if (!held.equals(next)) {
+          room.require(name, Math.max(NameRoom.weight(held), NameRoom.weight(next)), 0);
+          Delta.compare(held, next, deletes, adds);
+        }
         bytes +=
             Pieces.bytes(
                 deletes.subList(deleted, deletes.size()), adds.subList(added, adds.size()));
       }
     }
-    NameRoom.require(HeapBudget.PROCESS, before, adds);
+    room.requireToPropose(before, deletes, adds);
     ready.addAll(Pieces.cut(deletes, adds, before));
   }
 }

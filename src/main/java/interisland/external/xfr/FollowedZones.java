@@ -17,6 +17,7 @@ import interisland.origin.serial.OwnSerials;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
@@ -381,5 +382,9 @@ final class FollowedZones {
   private void setInfo(Name apex, ZoneInfo info) {
     replica.zones().setInfo(apex, info);
     infoChanged.accept(apex);
+  }
+
+  NameRoom nameRoom() {
+    return ledger.nameRoom();
   }
 }

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Admission;
+import interisland.zone.NameRoom;
 import interisland.zone.ZoneRules;
 import interisland.zone.journal.Draft;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ final class Change {
   private final Map<Name, Owned> owners = new LinkedHashMap<>();
   private @Nullable Map<Name, Integer> vanishing;
   private Rr soa;
+  private long ownedWeight;
 
   Change(Draft draft) {
     this.draft = draft;
@@ -278,7 +280,17 @@ final class Change {
     if (!owner.isWithin(apex)) {
       throw new Refusal(Refusal.Reason.INVALID, owner + " is outside the zone " + apex);
     }
-    return owners.computeIfAbsent(owner, _ -> new Owned(draft.at(owner)));
+    return owners.computeIfAbsent(owner, this::read);
+  }
+
+  /** A change holds all of its names at once, so they share one room. */
+  private Owned read(Name owner) {
+    List<Rr> records = draft.at(owner);
+    ownedWeight += NameRoom.weight(records);
+    if (!draft.room().fits(ownedWeight, 0)) {
+      throw draft.room().refusal(owner + " with other names");
+    }
+    return new Owned(records);
   }
 
   private static boolean clashes(List<Rr> records, int index, Rr record) {

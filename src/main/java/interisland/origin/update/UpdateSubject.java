@@ -14,6 +14,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Claim;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Draft;
@@ -50,6 +51,10 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   StateContext replica() {
     return replica;
+  }
+
+  NameRoom nameRoom() {
+    return ledger.nameRoom();
   }
 
   Headroom headroom() {

@@ -11,8 +11,8 @@ import interisland.dns.Name;
 import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.Headroom;
 import interisland.origin.update.UpdateCommand.Requests;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
-import interisland.zone.journal.NameRoom;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
 import java.util.ArrayDeque;
@@ -63,6 +63,7 @@ public final class Updater {
   private final RequestQueue queue;
   private final Views views;
   private final Headroom headroom;
+  private final Supplier<NameRoom> room;
   private volatile @Nullable Showing showing;
 
   public Updater(UpdateSubject subject, Views views) {
@@ -70,6 +71,7 @@ public final class Updater {
     this.queue = new RequestQueue(replica, subject.staging()::busyZone);
     this.views = views;
     headroom = subject.headroom();
+    room = subject::nameRoom;
   }
 
   /** Applies any number of transactions in order, and stops at the first that is refused. */
@@ -91,8 +93,8 @@ public final class Updater {
         recent = recent(transaction.zone());
         large = transaction.bytes() > Pieces.BYTES;
         own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
-        if (large || weight + own > Pieces.BYTES) {
-          NameRoom.require(HeapBudget.PROCESS, recent, transaction.adds());
+        if (large) {
+          room.get().requireToPropose(recent, transaction.deletes(), transaction.adds());
         }
       } catch (Refusal refusal) {
         stop = refusal;
@@ -192,13 +194,6 @@ public final class Updater {
     long weight = update.weight(recent(update.zone()));
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
-    }
-    if (weight > Pieces.BYTES) {
-      try {
-        NameRoom.require(HeapBudget.PROCESS, recent(update.zone()), update.additions());
-      } catch (Refusal refusal) {
-        return CompletableFuture.failedFuture(refusal);
-      }
     }
     ByteWriter out = new ByteWriter();
     if (message.getTSIG() != null) {

@@ -39,7 +39,6 @@ import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.registry.ZoneSettings;
-import interisland.replication.feed.subscribe.AgreedRoom;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FeedReceiver;
@@ -55,6 +54,7 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.zone.Head;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
@@ -92,6 +92,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private final Reporter reporter;
   private final Sessions sessions;
   private final FeedOrders orders;
+  private final MemberRooms rooms;
   private final Leader leader;
   private final Inspector inspector;
   private @Nullable Registry loaded;
@@ -146,6 +147,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             hiding,
             new Broadcast());
     orders = new FeedOrders(context, this::registry, replicas);
+    rooms = new MemberRooms(context, NameRoom.OWN);
     leader = new Leader(context, this::registry, reporter, inbox);
     inspector = new Inspector(context, serving);
     transport.listen(Transport.Channel.CONTROL, sessions);
@@ -173,6 +175,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             ALARM_PAUSE_MS,
             () -> {
               if (loaded != null) {
+                rooms.check();
                 inspector.checkAlarms(loaded, isMeasureDue());
               }
             });
@@ -645,7 +648,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           new Retries(context).retry(registry().follow(origin));
       case FeedCommand.Resume resume ->
           inbox.resume(registry().follow(resume.origin()), resume.lane());
-      case FeedCommand.SetNameRoom(long bytes) -> new AgreedRoom(context.store()).set(bytes);
+      case FeedCommand.SetNameRoom room -> rooms.apply(room);
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Convey _ -> {
         boolean signed = new Giving(context, registry()).sign(hiding);
@@ -740,6 +743,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public void lead() {
+    rooms.check();
     leader.lead();
   }
 }

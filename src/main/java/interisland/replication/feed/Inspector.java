@@ -19,7 +19,6 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import interisland.zone.delta.ScriptReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -313,17 +312,14 @@ final class Inspector {
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
     List<Long> stopped = feed.stopped();
     if (!stopped.isEmpty()) {
-      String reason = feed.failures.lastReason();
-      String otherwise =
-          reason != null && reason.contains(ScriptReader.LACKS_HEAP)
-              ? "Take no full copy until the gateways have more memory, as it could end them"
-              : "To skip serials instead, run `interisland refill %2$s`, unless the log says that a name of that zone needs more memory";
       alarms.put(
           new Key(AlarmKind.ZONE_STOPPED, feed.origin),
           ("%d zone(s), among them %s, cannot take their next transaction, because %s. They are served as they are and grow stale."
-                  + " They are tried again unasked, at least once a day. To try at once, run `interisland refill --retry %2$s`. "
-                  + otherwise)
-              .formatted(stopped.size(), feed.catalog.require(stopped.getFirst()).apex(), reason));
+                  + " They are tried again unasked, at least once a day. To try at once, run `interisland refill --retry %2$s`. To skip serials instead, run `interisland refill %2$s`")
+              .formatted(
+                  stopped.size(),
+                  feed.catalog.require(stopped.getFirst()).apex(),
+                  feed.failures.lastReason()));
     }
   }
 

@@ -1,7 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.base.heap.HeapBudget;
-import interisland.base.heap.Share;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Federation;
 import interisland.federation.Party;
@@ -15,7 +13,6 @@ import interisland.replication.feed.publish.FeedAgenda;
 import interisland.replication.feed.publish.FeedSender;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Registry;
-import interisland.replication.feed.subscribe.AgreedRoom;
 import interisland.replication.feed.subscribe.Inbox;
 import interisland.replication.feed.subscribe.Reporter;
 import interisland.replication.feed.subscribe.Retries;
@@ -34,7 +31,6 @@ final class Leader {
   private static final int BEATS_A_BOUND = 4;
   private static final int SITES_A_SLOT = 16;
   private static final int SLOTS = 128;
-  private static final long NAME_ROOM = HeapBudget.PROCESS.bytesFor(Share.NAME);
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -88,9 +84,6 @@ final class Leader {
 
   void lead() {
     hurried.clear();
-    if (new AgreedRoom(context.store()).bytes() != NAME_ROOM) {
-      propose(new FeedCommand.SetNameRoom(NAME_ROOM), () -> {});
-    }
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }

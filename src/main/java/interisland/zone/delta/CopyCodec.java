@@ -1,5 +1,7 @@
 package interisland.zone.delta;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -8,6 +10,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.NameRoom;
 import interisland.zone.Namesakes;
 import interisland.zone.RecordBatch;
 import interisland.zone.Records;
@@ -67,7 +70,7 @@ public final class CopyCodec {
       }
     }
     ByteStrings.sort(keys);
-    Iterator<List<Rr>> names = keys.stream().map(key -> zone.at(Name.fromTreeKey(key))).iterator();
+    Iterator<Supplier<List<Rr>>> names = keys.stream().<Supplier<List<Rr>>>map(key -> () -> zone.at(Name.fromTreeKey(key))).iterator();
     return new Parts(requireNonNull(zone.soa()), names, false);
   }
 
@@ -76,10 +79,10 @@ public final class CopyCodec {
    * come in any order, so equal zones may give different parts.
    */
   public static Iterator<byte[]> encodeQuickly(Zone zone) {
-    Iterator<List<Rr>> batches =
+    Iterator<Supplier<List<Rr>>> batches =
         StreamSupport.stream(zone.recordsInAnyOrder().spliterator(), false)
             .map(RecordBatch::toList)
-            .filter(records -> !records.isEmpty())
+            .filter(records -> !records.isEmpty()).<Supplier<List<Rr>>>map(records -> () -> records)
             .iterator();
     return new Parts(requireNonNull(zone.soa()), batches, true);
   }
@@ -87,13 +90,18 @@ public final class CopyCodec {
   /** Cuts lists of records, none of them empty, into parts. */
   private static final class Parts implements Iterator<byte[]> {
     private final Rr soa;
-    private final Iterator<List<Rr>> lists;
+    private final Iterator<Supplier<List<Rr>>> lists;
     private final boolean quickly;
-    private List<Rr> list = List.of();
+    private Supplier<List<Rr>> source = List::of;
+
+    /** Kept only while a part is made, as a copy may wait long for its link in a large name. */
+    private @Nullable List<Rr> list;
+
+    private int size;
     private int taken;
     private boolean started;
 
-    Parts(Rr soa, Iterator<List<Rr>> lists, boolean quickly) {
+    Parts(Rr soa, Iterator<Supplier<List<Rr>>> lists, boolean quickly) {
       this.soa = soa;
       this.lists = lists;
       this.quickly = quickly;
@@ -101,7 +109,7 @@ public final class CopyCodec {
 
     @Override
     public boolean hasNext() {
-      return !started || taken < list.size() || lists.hasNext();
+      return !started || taken < size || lists.hasNext();
     }
 
     @Override
@@ -116,13 +124,14 @@ public final class CopyCodec {
       while (room > 0 && signatureBytes < SIGNATURE_BYTES && hasNext()) {
         Rr record = nextRecord();
         if (edits.isEmpty() || !edits.getLast().owner().equals(record.owner())) {
-          edits.add(new Edit(record.owner(), List.of(), List.of(), new ArrayList<>()));
+          edits.add(new Edit(record.owner(), 0, List.of(), new ArrayList<>()));
           room -= record.owner().length();
         }
         edits.getLast().adds().add(record);
         room -= record.data().length + RECORD_OVERHEAD;
         signatureBytes += record.type() == Type.RRSIG ? record.data().length : 0;
       }
+      list = null;
       ScriptWriter writer = new ScriptWriter();
       var _ = writer.load(soa, edits);
       writer.write(before(soa));
@@ -132,9 +141,14 @@ public final class CopyCodec {
     }
 
     private Rr nextRecord() {
-      if (taken == list.size()) {
-        list = lists.next();
+      if (taken == size) {
+        source = lists.next();
+        list = null;
         taken = 0;
+      }
+      if (list == null) {
+        list = source.get();
+        size = list.size();
       }
       return list.get(taken++);
     }
@@ -154,8 +168,7 @@ public final class CopyCodec {
     Held empty = before(soa);
     records.accept(soa);
     Edits edits =
-        new ScriptReader(PackedColumns.unpack(in.raw(in.remaining())), ScriptReader.ANY_NAME)
-            .next(empty);
+        new ScriptReader(PackedColumns.unpack(in.raw(in.remaining())), NameRoom.ANY).next(empty);
     for (int edit = 0; edit < edits.count(); edit++) {
       Records.unpack(edits.owner(edit), edits.bytes(), edits.adds(edit), edits.end(edit))
           .forEach(records);

@@ -1,5 +1,6 @@
 package interisland.zone.delta;
 
+import interisland.zone.NameRoom;
 import java.util.List;
 
 /**
@@ -27,6 +28,6 @@ public final class DeltaCodec {
   public static ScriptReader open(Scripted step) {
     Columns columns = new Columns();
     columns.append(step.script());
-    return new ScriptReader(columns.fields(), ScriptReader.ANY_NAME);
+    return new ScriptReader(columns.fields(), NameRoom.ANY);
   }
 }

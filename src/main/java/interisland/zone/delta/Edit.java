@@ -10,14 +10,14 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * What one transaction does to one name. All the lists are sorted.
+ * What one transaction does to one name. Both lists are sorted.
  *
- * @param before what the name owned
+ * @param bytesBefore the length of the records that the name owned
  */
-public record Edit(Name owner, List<Rr> before, List<Rr> deletes, List<Rr> adds) {
+public record Edit(Name owner, int bytesBefore, List<Rr> deletes, List<Rr> adds) {
   /** The order of a script: names that existed by hash, then new ones by {@link Name#treeKey}. */
   public static List<Edit> sorted(Collection<Edit> edits) {
-    return sorted(edits, Edit::owner, edit -> !edit.before.isEmpty());
+    return sorted(edits, Edit::owner, edit -> edit.bytesBefore > 0);
   }
 
   /**

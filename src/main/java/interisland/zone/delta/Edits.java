@@ -29,7 +29,7 @@ public final class Edits {
   private static final int BYTES_BEFORE = 4;
   private static final int MARKS = 5;
 
-  private ByteWriter out = new ByteWriter();
+  private final ByteWriter out = new ByteWriter();
   private int[] marks = new int[MARKS];
   private long[] hashes = new long[1];
   private Rr soa = new Rr(Name.ROOT, 0, 0, new byte[0]);
@@ -42,11 +42,7 @@ public final class Edits {
     begin(nextSoa);
     for (Edit edit : edits) {
       Name owner = edit.owner();
-      int bytesBefore = 0;
-      for (Rr record : edit.before()) {
-        bytesBefore += Records.HEADER_BYTES + record.data().length;
-      }
-      beginEdit(owner.wire(), owner.length(), owner.hash(), bytesBefore);
+      beginEdit(owner.wire(), owner.length(), owner.hash(), edit.bytesBefore());
       edit.deletes().forEach(this::append);
       beginAdds(edit.deletes().size(), edit.adds().size());
       edit.adds().forEach(this::append);
@@ -111,10 +107,15 @@ public final class Edits {
 
   /** Writes the edits as {@link interisland.dns.Delta#write} would. */
   public void writeDelta(ByteWriter delta) {
-    if (size() > KEPT_BYTES && recordBytes() > MAX_BYTES) {
-      throw tooLarge();
-    }
     soa.write(delta);
+    if (size() > KEPT_BYTES) {
+      long bytes = recordBytes();
+      if (bytes > MAX_BYTES) {
+        throw tooLarge();
+      }
+      int longer = MAX_NUMBERS_BYTES - Records.HEADER_BYTES;
+      delta.reserve((int) bytes + (deleted + added + 2) * longer);
+    }
     writeList(delta, DELETES, deleted);
     writeList(delta, ADDS, added);
   }
@@ -139,11 +140,13 @@ public final class Edits {
     }
   }
 
+  /** Lets go of large edits. Only {@link #soa} may be read afterwards. */
+  public void release() {
+    out.release();
+  }
+
   void begin(Rr nextSoa) {
-    if (out.size() > KEPT_BYTES) {
-      out = new ByteWriter();
-    }
-    out.clear();
+    release();
     count = 0;
     deleted = 0;
     added = 0;
@@ -172,6 +175,10 @@ public final class Edits {
 
   void endEdit() {
     marks[count++ * MARKS + END] = size();
+  }
+
+  ByteWriter writer() {
+    return out;
   }
 
   int size() {

@@ -43,7 +43,10 @@ final class Guesses {
   private static final int NONE = -1;
 
   private final Edits edits;
+
+  /** Of the nearest entry, the first record and the first address of each kind. */
   private final ByteWriter neighbours = new ByteWriter();
+
   private final byte[] address = new byte[16];
 
   // Places of records in the edits.
@@ -55,7 +58,7 @@ final class Guesses {
   private boolean added;
 
   // The expected record.
-  private byte[] bytes = {};
+  private ByteWriter holder = neighbours;
   private int at;
 
   Guesses(Edits edits) {
@@ -72,8 +75,18 @@ final class Guesses {
   /** Takes the next name's own entry or, for a new one, that of its held anchor. */
   void near(@Nullable Node node) {
     neighbours.clear();
-    if (node != null) {
-      neighbours.raw(node.bytes(), node.recordsFrom(), node.recordsTo() - node.recordsFrom());
+    if (node == null) {
+      return;
+    }
+    byte[] held = node.bytes();
+    for (int from = node.recordsFrom(), taken = NONE;
+        from < node.recordsTo();
+        from = Records.next(held, from)) {
+      int type = Records.type(held, from);
+      if (taken == NONE || (type != taken && addressLength(type) > 0)) {
+        neighbours.raw(held, from, Records.next(held, from) - from);
+        taken = type;
+      }
     }
   }
 
@@ -86,28 +99,28 @@ final class Guesses {
 
   /** Settles on the expected record. */
   void next() {
-    bytes = edits.bytes();
+    holder = edits.writer();
     if (nextDeleted < deletedEnd) {
       at = nextDeleted;
-      nextDeleted = Records.next(bytes, at);
+      nextDeleted = Records.next(bytes(), at);
     } else if (added || neighbours.size() == 0) {
       at = last;
     } else {
-      bytes = neighbours.array();
+      holder = neighbours;
       at = 0;
     }
   }
 
   int type() {
-    return Records.type(bytes, at);
+    return Records.type(bytes(), at);
   }
 
   int ttl() {
-    return Records.ttl(bytes, at);
+    return Records.ttl(bytes(), at);
   }
 
   byte[] bytes() {
-    return bytes;
+    return holder.array();
   }
 
   int dataFrom() {
@@ -115,12 +128,12 @@ final class Guesses {
   }
 
   int dataTo() {
-    return Records.next(bytes, at);
+    return Records.next(bytes(), at);
   }
 
   /** Starts with an address of this type that the next is probably close to. It may be changed. */
   byte[] address(int type) {
-    byte[] source = bytes;
+    byte[] source = bytes();
     int guess = at;
     if (type() != type) {
       source = neighbours.array();

@@ -5,6 +5,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Compression;
 import interisland.base.codec.MalformedException;
+import interisland.zone.NameRoom;
 import java.util.function.BiFunction;
 
 /**
@@ -80,17 +81,17 @@ final class PackedColumns {
       throw new MalformedException("records are encoded in the unknown format " + format);
     }
     byte[][] fields = new byte[Column.COUNT][];
-    unpack(in, -1, fields, ScriptReader.ANY_NAME);
+    unpack(in, -1, fields, NameRoom.ANY);
     return fields;
   }
 
-  /** Reads the columns whose bits are set. Beside one large name, they may hold as much again. */
-  static void unpack(ByteReader in, int present, byte[][] fields, long nameRoom) {
+  /** Reads the columns whose bits are set. One name fills at most half of their room. */
+  static void unpack(ByteReader in, int present, byte[][] fields, NameRoom nameRoom) {
     var _ =
         Compression.run("a column does not decompress", () -> read(in, present, fields, nameRoom));
   }
 
-  private static byte[][] read(ByteReader in, int present, byte[][] fields, long nameRoom) {
+  private static byte[][] read(ByteReader in, int present, byte[][] fields, NameRoom nameRoom) {
     int room = MAX_BYTES;
     try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
       for (int column = 0; column < fields.length; column++) {
@@ -103,8 +104,8 @@ final class PackedColumns {
         }
         int length = (int) (header / 2);
         room -= length;
-        if (MAX_BYTES - room > 2 * nameRoom) {
-          throw ScriptReader.tooLarge("a name", nameRoom);
+        if (MAX_BYTES - room > nameRoom.bytes()) {
+          throw nameRoom.refusal("a name");
         }
         fields[column] = header % 2 == 0 ? in.raw(length) : zstd.decompress(in.sized(), length);
       }

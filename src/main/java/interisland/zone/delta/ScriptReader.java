@@ -3,10 +3,10 @@ package interisland.zone.delta;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
-import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.zone.NameRoom;
 import interisland.zone.Namesakes;
 import interisland.zone.Node;
 import interisland.zone.Records;
@@ -30,14 +30,8 @@ public final class ScriptReader {
 
   private static final int MAX_DATA_BYTES = 0xffff;
 
-  /** What every refusal of a name that is past its room says. */
-  public static final String LACKS_HEAP = "too large for the heap here";
-
-  /** Room for the largest name that the format allows. */
-  static final long ANY_NAME = Integer.MAX_VALUE;
-
   private final byte[][] fields;
-  private final long nameRoom;
+  private final NameRoom nameRoom;
   private final ByteReader[] columns = new ByteReader[Column.COUNT];
   private final int[] scriptStarts = new int[Column.COUNT];
   private final Tags tags;
@@ -52,7 +46,7 @@ public final class ScriptReader {
   private long bytesRead;
 
   @SuppressWarnings("EnumOrdinal") // the order is the format
-  ScriptReader(byte[][] fields, long nameRoom) {
+  ScriptReader(byte[][] fields, NameRoom nameRoom) {
     this.nameRoom = nameRoom;
     this.fields = fields;
     Arrays.setAll(columns, column -> new ByteReader(fields[column]));
@@ -118,16 +112,18 @@ public final class ScriptReader {
         alike.length(rank),
         alike.hash(rank),
         before.recordsTo() - before.recordsFrom());
+    long owned = NameRoom.weight(alike.length(rank), before);
+    requireRoom(owned, 0);
     deletions(before, deletes);
     guesses.near(before);
-    additions(held, deletes, adds);
+    additions(held, owned, deletes, adds);
   }
 
   private void newOwner(Held held, boolean first) {
     byte[] near = first ? held.soa().owner().wire() : edits.bytes();
     guesses.near(spell(held, near, first ? 0 : edits.name(edits.count() - 1)));
     edits.beginEdit(spelled, spelledLength, Name.hash(spelled, 0, spelledLength), 0);
-    additions(held, 0, in(Column.COUNTS).count(MAX_EDITS));
+    additions(held, 0, 0, in(Column.COUNTS).count(MAX_EDITS));
   }
 
   private int rank(Namesakes alike) {
@@ -157,12 +153,12 @@ public final class ScriptReader {
   }
 
   /** Reads an edit's additions, and ends the edit, which had this many deletions. */
-  private void additions(Held held, int deletes, int count) {
+  private void additions(Held held, long owned, int deletes, int count) {
     int edit = edits.count();
     edits.beginAdds(deletes, count);
     guesses.start(edit);
-    int before = edits.bytesBefore(edit);
-    long nameBytes = (long) before - (edits.adds(edit) - edits.deletes(edit));
+    int ownerBytes = edits.deletes(edit) - edits.name(edit);
+    long added = 0;
     for (int i = 0; i < count; i++) {
       guesses.next();
       int kind = in(Column.KIND).u8();
@@ -172,11 +168,8 @@ public final class ScriptReader {
       data(held, edit, kind, type);
       Records.putHeader(edits.bytes(), at, type, ttl, edits.size() - at - Records.HEADER_BYTES);
       guesses.saw(at);
-      nameBytes += edits.size() - at + edits.deletes(edit) - edits.name(edit);
-      // An origin with the same room may pass it a little, by updates that it takes at once.
-      if (Math.max(before, nameBytes) > nameRoom + nameRoom / 8) {
-        throw tooLarge(edits.owner(edit).toString(), nameRoom);
-      }
+      added += NameRoom.weight(ownerBytes, edits.bytes(), at, edits.size());
+      requireRoom(owned, added);
     }
     edits.endEdit();
     if (edits.deletes(edit) == edits.end(edit)) {
@@ -185,16 +178,10 @@ public final class ScriptReader {
     }
   }
 
-  static Refusal tooLarge(String name, long nameRoom) {
-    return new Refusal(
-        Refusal.Reason.TOO_LARGE,
-        "a transaction takes "
-            + name
-            + " past "
-            + (nameRoom >> 10)
-            + " KiB, which is "
-            + LACKS_HEAP
-            + "; give this island's gateways more memory");
+  private void requireRoom(long owned, long added) {
+    if (!nameRoom.fits(owned, added)) {
+      throw nameRoom.refusal(edits.owner(edits.count()).toString());
+    }
   }
 
   private void data(Held held, int edit, int kind, int type) {

@@ -3,6 +3,7 @@ package interisland.zone.delta;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.zone.NameRoom;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +63,14 @@ public final class Series {
 
   /** Unpacks the next segment. A series that has thrown is closed. */
   public ScriptReader open(byte[] segment) {
-    return open(segment, ScriptReader.ANY_NAME);
+    return open(segment, NameRoom.ANY);
   }
 
   /**
-   * As {@link #open(byte[])}, for a reader that refuses to make a name larger than {@code
-   * nameRoom}. That refusal leaves the series open.
+   * As {@link #open(byte[])}, for a reader that refuses edits that do not fit {@code nameRoom}.
+   * That refusal leaves the series open.
    */
-  public ScriptReader open(byte[] segment, long nameRoom) {
+  public ScriptReader open(byte[] segment, NameRoom nameRoom) {
     return new ScriptReader(unpack(segment, nameRoom), nameRoom);
   }
 
@@ -177,7 +178,7 @@ public final class Series {
     }
   }
 
-  byte[][] unpack(byte[] segment, long nameRoom) {
+  byte[][] unpack(byte[] segment, NameRoom nameRoom) {
     ByteReader in = new ByteReader(segment);
     byte[][] fields = readModelled(in);
     PackedColumns.unpack(in, in.count((1 << Column.COUNT) - 1), fields, nameRoom);

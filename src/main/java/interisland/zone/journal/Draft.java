@@ -4,6 +4,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Head;
+import interisland.zone.NameRoom;
 import interisland.zone.delta.ScriptReader;
 import java.util.List;
 
@@ -53,4 +54,7 @@ public interface Draft {
 
   /** As {@link #applyEncoded}, for one piece. */
   void applyEncodedPiece(ScriptReader piece);
+
+  /** See {@link Ledger#nameRoom}. */
+  NameRoom room();
 }

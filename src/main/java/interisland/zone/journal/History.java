@@ -56,6 +56,8 @@ final class History {
   /** The last heads of the histories whose zones are not here for now. */
   private static final int SUSPENDED = 6;
 
+  static final int NAME_ROOM = 7;
+
   /** Transactions that follow a head. */
   record Stretch(Head before, List<Step> steps) {}
 

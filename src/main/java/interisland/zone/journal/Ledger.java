@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Head;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneRules;
@@ -186,4 +187,12 @@ public interface Ledger {
 
   /** Allows the history up to a sequence to go. A recent part stays anyway, for IXFR. */
   void release(Name apex, long throughSequence);
+
+  /**
+   * What drafts keep to. All gateways must refuse the same transactions, so it is replicated, and
+   * suits the smallest of them. Any thread may call.
+   */
+  NameRoom nameRoom();
+
+  void setNameRoom(NameRoom room);
 }

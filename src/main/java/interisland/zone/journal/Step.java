@@ -2,8 +2,11 @@ package interisland.zone.journal;
 
 import interisland.base.codec.ByteReader;
 import interisland.dns.Delta;
+import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.delta.DeltaCodec;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * One transaction of a zone's history, or one {@link Ledger#piece} of a large one.
@@ -28,6 +31,19 @@ public record Step(long sequence, Rr soaBefore, byte[] stored, int pieces, long 
 
   public Delta delta() {
     return Delta.read(atDelta(stored));
+  }
+
+  /** The names that it edits, in the order of its delta. */
+  Set<Name> owners() {
+    ByteReader in = atDelta(stored);
+    Rr.skip(in);
+    Set<Name> owners = new LinkedHashSet<>();
+    for (int list = 0; list < 2; list++) {
+      for (int left = in.count(in.remaining()); left > 0; left--) {
+        owners.add(Rr.read(in).owner());
+      }
+    }
+    return owners;
   }
 
   /** The SOA after it. A piece leaves the SOA as it was. */

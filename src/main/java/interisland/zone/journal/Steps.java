@@ -86,6 +86,8 @@ final class Steps {
     int deltaAt = step.size();
     edits.writeDelta(step);
     int advance = Serials.of(edits.soa()) - Serials.of(soa);
+    long pieceBytes = advance == 0 ? edits.recordBytes() : 0;
+    edits.release();
     if (openPieces == 0 && (advance == 0 || blockBytes + step.size() > History.BLOCK_BYTES)) {
       closeBlock();
     }
@@ -98,7 +100,7 @@ final class Steps {
       pieces.add(new History.Piece(run.sequence() + 1, openPieces++, step.toBytes()));
       step.release();
       openEdits += records;
-      openBytes += edits.recordBytes();
+      openBytes += pieceBytes;
       return;
     }
     block.steps().sized(step.array(), 0, step.size());

@@ -2,12 +2,15 @@ package interisland.zone.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Head;
+import interisland.zone.NameRoom;
 import interisland.zone.Revision;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
@@ -21,11 +24,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger of an island: records go to its zone tables, and history to its replicated store. */
 public final class StoredLedger implements Ledger {
+  private static final byte[] NAME_ROOM = Keyspace.LEDGER.key(History.NAME_ROOM).toBytes();
+
+  private final Store store;
   private final ZoneEditor zones;
   private final History history;
   private final Workbench bench = new Workbench();
@@ -36,6 +41,7 @@ public final class StoredLedger implements Ledger {
   private final List<Listener> listeners = new ArrayList<>();
 
   public StoredLedger(Store store, ZoneEditor zones) {
+    this.store = store;
     this.zones = zones;
     this.history = new History(store, this::whole);
   }
@@ -44,6 +50,19 @@ public final class StoredLedger implements Ledger {
   public void reload() {
     history.reload();
     staged.clear();
+    byte[] room = store.get(NAME_ROOM);
+    bench.room = room == null ? NameRoom.ANY : new NameRoom(new ByteReader(room).varint());
+  }
+
+  @Override
+  public NameRoom nameRoom() {
+    return bench.room;
+  }
+
+  @Override
+  public void setNameRoom(NameRoom room) {
+    store.put(NAME_ROOM, new ByteWriter().varint(room.bytes()).toBytes());
+    bench.room = room;
   }
 
   @Override
@@ -196,9 +215,7 @@ public final class StoredLedger implements Ledger {
         limit ->
             steps.blocks().stream()
                 .flatMap(block -> history.steps(apex, block.last()))
-                .map(Step::delta)
-                .flatMap(delta -> Stream.concat(delta.deletes().stream(), delta.adds().stream()))
-                .map(Rr::owner)
+                .flatMap(step -> step.owners().stream())
                 .distinct()
                 .limit(limit)
                 .collect(Collectors.toSet());

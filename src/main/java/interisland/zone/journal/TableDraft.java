@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Head;
+import interisland.zone.NameRoom;
 import interisland.zone.Namesakes;
 import interisland.zone.Node;
 import interisland.zone.Records;
@@ -17,7 +18,7 @@ import interisland.zone.delta.Edits;
 import interisland.zone.delta.Held;
 import interisland.zone.delta.ScriptReader;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -55,6 +56,11 @@ final class TableDraft implements Draft, Held {
   @Override
   public List<Rr> at(Name owner) {
     return bench.read(revision, owner);
+  }
+
+  @Override
+  public NameRoom room() {
+    return bench.room;
   }
 
   @Override
@@ -199,15 +205,19 @@ final class TableDraft implements Draft, Held {
   }
 
   private List<Edit> edits(List<Rr> deletes, List<Rr> adds) {
-    Map<Name, Edit> byOwner = new HashMap<>();
-    Function<Name, Edit> start =
-        owner -> new Edit(owner, at(owner), new ArrayList<>(0), new ArrayList<>(0));
+    Map<Name, Pieces.Part> byOwner = new LinkedHashMap<>();
+    Function<Name, Pieces.Part> start =
+        _ -> new Pieces.Part(new ArrayList<>(0), new ArrayList<>(0));
     deletes.forEach(record -> byOwner.computeIfAbsent(record.owner(), start).deletes().add(record));
     adds.forEach(record -> byOwner.computeIfAbsent(record.owner(), start).adds().add(record));
-    for (Edit edit : byOwner.values()) {
-      edit.deletes().sort(null);
-      edit.adds().sort(null);
-    }
-    return Edit.sorted(byOwner.values());
+    List<Edit> edits = new ArrayList<>(byOwner.size());
+    byOwner.forEach(
+        (owner, its) -> {
+          its.deletes().sort(null);
+          its.adds().sort(null);
+          int before = bench.measure(revision, owner, its.adds());
+          edits.add(new Edit(owner, before, its.deletes(), its.adds()));
+        });
+    return Edit.sorted(edits);
   }
 }

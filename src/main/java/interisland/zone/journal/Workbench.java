@@ -5,6 +5,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.NameRoom;
 import interisland.zone.Namesakes;
 import interisland.zone.Node;
 import interisland.zone.Prefetcher;
@@ -23,6 +24,9 @@ final class Workbench {
   final ScriptWriter scripts = new ScriptWriter();
   final Prefetcher prefetcher = new Prefetcher();
   final Namesakes namesakes = new Namesakes();
+
+  /** See {@link Ledger#nameRoom}. */
+  volatile NameRoom room = NameRoom.ANY;
 
   private long bytesRead;
   private long readLimit = Long.MAX_VALUE;
@@ -66,14 +70,29 @@ final class Workbench {
     if (!owner.isWithin(revision.apex())) {
       return List.of();
     }
+    Node node = seek(revision, owner, 0);
+    return Records.unpack(owner, node.bytes(), node.recordsFrom(), node.recordsTo());
+  }
+
+  /** As {@link #read}, for a name that is to gain these records. It gives only the length. */
+  int measure(Revision revision, Name owner, List<Rr> adds) {
+    if (!owner.isWithin(revision.apex())) {
+      return 0;
+    }
+    Node node = seek(revision, owner, NameRoom.weight(adds));
+    return node.recordsTo() - node.recordsFrom();
+  }
+
+  private Node seek(Revision revision, Name owner, long added) {
     Node node = revision.seek(owner.wire(), 0, owner.length(), owner.hash());
+    room.require(owner, NameRoom.weight(owner.length(), node), added);
     bytesRead += node.recordsTo();
     if (heldBytes() > readLimit) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY,
           "the names that it touches grew too large while it waited; send it again");
     }
-    return Records.unpack(owner, node.bytes(), node.recordsFrom(), node.recordsTo());
+    return node;
   }
 
   /**
@@ -112,9 +131,11 @@ final class Workbench {
       workOut(revision, edits, edit);
     }
     after.release();
+    revision.release();
   }
 
   void put(Revision revision, Edits edits) {
+    namesakes.release();
     for (int edit = 0; edit < edits.count(); edit++) {
       workOut(revision, edits, edit);
       bytesRead +=
@@ -127,6 +148,7 @@ final class Workbench {
               after.size());
     }
     after.release();
+    revision.release();
   }
 
   /** Seeks the name, and leaves what it is to own in {@link #after}. */
@@ -150,6 +172,7 @@ final class Workbench {
     int delete = edits.deletes(edit);
     int add = edits.adds(edit);
     after.clear();
+    after.reserve(edits.bytesBefore(edit) - (add - delete) + edits.end(edit) - add);
     for (int at = before.recordsFrom(); at < before.recordsTo(); at = Records.next(old, at)) {
       if (delete < edits.adds(edit) && Records.compare(old, at, bytes, delete) == 0) {
         delete = Records.next(bytes, delete);

@@ -16,19 +16,20 @@ import org.junit.jupiter.api.Test;
 
 /** A gateway of 256 MiB takes or refuses what is within the limits, and goes on answering. */
 class SmallMachineIT {
+  private static final String NO_ROOM = "too large for the heap";
+
   private final Random random = new Random(1);
 
   @Test
   void aNameGrowsUntilTheHeapIsTooSmallAndIsThenRefused() throws Exception {
     try (Drill drill = Drill.alone("small-name", 1)) {
       restart(drill, "earth", "256m");
-      assertThatThrownBy(() -> addText(drill, 900)).hasMessageContaining("this node's heap");
+      assertThatThrownBy(() -> addText(drill, 900)).hasMessageContaining(NO_ROOM);
       String held = text(420);
       update(drill, "", held);
-      assertThatThrownBy(() -> update(drill, held, text(420)))
-          .hasMessageContaining("this node's heap");
+      assertThatThrownBy(() -> update(drill, held, text(420))).hasMessageContaining(NO_ROOM);
       addText(drill, 1);
-      assertThatThrownBy(() -> addText(drill, 100)).hasMessageContaining("this node's heap");
+      assertThatThrownBy(() -> addText(drill, 400)).hasMessageContaining(NO_ROOM);
       restart(drill, "earth", "256m");
       drill.await("earth-1", "keys.earth.", "nodata");
     }
@@ -57,9 +58,7 @@ class SmallMachineIT {
       addText(drill, 1100);
       drill.add("earth-1", "later.earth.");
       drill.awaitAlarm("tharsis-1", "zone-stopped");
-      assertThat(drill.alarms("tharsis-1"))
-          .contains("too large for the heap")
-          .doesNotContain("refill earth.");
+      assertThat(drill.alarms("tharsis-1")).contains(NO_ROOM);
       restart(drill, "tharsis", "256m");
 
       restart(drill, "tharsis", "2g");
@@ -72,12 +71,50 @@ class SmallMachineIT {
     try (Drill drill = Drill.up("small-replace", 1, 1)) {
       restart(drill, "earth", "2g");
       restart(drill, "tharsis", "256m");
-      String records = text(250);
+      String records = text(370);
       update(drill, "", records);
       drill.await("tharsis-1", "keys.earth.", "nodata");
-      update(drill, records, records.replace(" 60 IN ", " 90 IN "));
-      drill.add("earth-1", "later.earth.");
-      drill.await("tharsis-1", "later.earth.", "ok");
+      for (int round = 0; round < 4; round++) {
+        String next = round == 0 ? records.replace(" 60 IN ", " 90 IN ") : text(370);
+        update(drill, records, next);
+        records = next;
+        drill.add("earth-1", "later" + round + ".earth.");
+        drill.await("tharsis-1", "later" + round + ".earth.", "ok");
+      }
+      update(drill, records, text(450));
+      drill.awaitAlarm("tharsis-1", "zone-stopped");
+      restart(drill, "tharsis", "256m");
+    }
+  }
+
+  @Test
+  void theLargestNameComesByAFullCopy() throws Exception {
+    try (Drill drill = Drill.up("small-copy", 1, 1)) {
+      restart(drill, "earth", "2g");
+      restart(drill, "tharsis", "256m");
+      addText(drill, 1650);
+      drill.awaitAlarm("tharsis-1", "zone-stopped");
+      drill.lab().command("refill", "earth.", "--island", "tharsis").ok();
+      drill.await("tharsis-1", "keys.earth.", "nodata");
+      drill.add("earth-1", "below.keys.earth.");
+      drill.await("tharsis-1", "below.keys.earth.", "ok");
+      restart(drill, "tharsis", "256m");
+    }
+  }
+
+  @Test
+  void anIslandKeepsToTheRoomOfItsSmallestGateway() throws Exception {
+    try (Drill drill = Drill.alone("small-member", 3)) {
+      restart(drill, "earth", "256m");
+      // Deleting what is absent changes nothing, so it can be tried until the room is known.
+      String absent = text(600);
+      RunningLab.eventually(
+          () ->
+              assertThatThrownBy(() -> update(drill, "earth-2", absent, ""))
+                  .hasMessageContaining(NO_ROOM));
+      drill.kill("earth-1");
+      assertThatThrownBy(() -> update(drill, "earth-2", "", text(1600)))
+          .hasMessageContaining(NO_ROOM);
     }
   }
 
@@ -138,9 +175,13 @@ class SmallMachineIT {
   }
 
   private static void update(Drill drill, String deletes, String adds) throws Exception {
+    update(drill, "earth-1", deletes, adds);
+  }
+
+  private static void update(Drill drill, String node, String deletes, String adds) throws Exception {
     String update =
         "{\"zone\": \"earth.\", \"delete\": [" + deletes + "], \"add\": [" + adds + "]}\n";
-    drill.client("earth-1").post("/v1/updates", update.getBytes(US_ASCII));
+    drill.client(node).post("/v1/updates", update.getBytes(US_ASCII));
   }
 
   private String word() {

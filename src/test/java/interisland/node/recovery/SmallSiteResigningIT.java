@@ -21,7 +21,7 @@ class SmallSiteResigningIT {
         Drill.pair(1, 1).replace("replicate = [\"earth.\"]", "replicate = [\"s.earth.\"]");
     try (Drill drill = new Drill(RunningLab.up("small-resigning", scenario))) {
       SmallMachineIT.restart(drill, "tharsis", "512m");
-      for (int serial = 1; serial <= 2; serial++) {
+      for (int serial = 1; serial <= 4; serial++) {
         drill
             .lab()
             .command(
@@ -48,7 +48,10 @@ class SmallSiteResigningIT {
     Path file = drill.file("s.earth.zone");
     try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(file))) {
       out.printf("$ORIGIN s.earth.%n$TTL 300%n@ SOA ns ops %d 1 1 1 1%n@ NS ns.earth.%n", serial);
-      out.printf("@ NSEC3PARAM 1 0 0 -%n@ %s%n", signature("SOA", serial));
+      out.printf("@ NSEC3PARAM 1 0 0 -%n");
+      for (String type : new String[] {"SOA", "NS", "NSEC3PARAM"}) {
+        out.printf("@ %s%n", signature(type, serial));
+      }
       for (int i = 0; i < 200_000; i++) {
         String hash = "%016x%016x".formatted(i * 0x9E3779B97F4A7C15L, i);
         out.printf("h%d A 10.0.0.1%nh%d %s%n", i, i, signature("A", serial));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.MalformedException;
+import interisland.zone.NameRoom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -29,8 +30,8 @@ class SeriesTest {
       byte[] packed = writer.pack(columns.fields(), left > 0);
       Series restarted = new Series();
       lessons.forEach(restarted::learn);
-      assertThat(reader.unpack(packed, ScriptReader.ANY_NAME)).isDeepEqualTo(columns.fields());
-      assertThat(restarted.unpack(packed, ScriptReader.ANY_NAME)).isDeepEqualTo(columns.fields());
+      assertThat(reader.unpack(packed, NameRoom.ANY)).isDeepEqualTo(columns.fields());
+      assertThat(restarted.unpack(packed, NameRoom.ANY)).isDeepEqualTo(columns.fields());
       lessons.add(Series.lesson(packed));
     }
     assertThat(List.of(writer, reader)).noneMatch(Series::isOpen);
@@ -52,7 +53,7 @@ class SeriesTest {
     byte[] packed = writer.pack(draw.segment().fields(), true);
     packed[draw.random.nextInt(packed.length)] = (byte) draw.random.nextInt();
     try {
-      assertThat(reader.unpack(packed, ScriptReader.ANY_NAME).length).isEqualTo(Column.COUNT);
+      assertThat(reader.unpack(packed, NameRoom.ANY).length).isEqualTo(Column.COUNT);
     } catch (MalformedException e) {
       assertThat(e).message().isNotBlank();
     }
@@ -68,7 +69,7 @@ class SeriesTest {
     assertThat(segments).hasSize(Series.MAX_SEGMENTS);
     Series reader = new Series();
     reader.learn(segments.getFirst());
-    assertThatThrownBy(() -> reader.unpack(segments.get(2), ScriptReader.ANY_NAME))
+    assertThatThrownBy(() -> reader.unpack(segments.get(2), NameRoom.ANY))
         .hasMessageContaining("not follow");
   }
 

@@ -348,7 +348,7 @@ class StoredLedgerTest {
     List<Edit> halves =
         Stream.of(1, 2)
             .map(host -> new Rr(owner, Type.A, 60, new byte[] {10, 0, 0, host.byteValue()}))
-            .map(record -> new Edit(owner, List.of(), List.of(), List.of(record)))
+            .map(record -> new Edit(owner, 0, List.of(), List.of(record)))
             .toList();
     Rr soa = Serials.with(draft.soa(), Serials.of(draft.soa()) + 1);
     ScriptWriter writer = new ScriptWriter();

@@ -93,8 +93,8 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tries again the transactions at which an origin's zones have stopped. */
   record RetryStopped(String origin) implements FeedCommand {}
 
-  /** The leader's: says how large a name may grow here by a feed's transactions. */
-  record SetNameRoom(long bytes) implements FeedCommand {}
+  /** A gateway's: says how much room its heap has for one name's edits. */
+  record SetNameRoom(String member, long bytes) implements FeedCommand {}
 
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}

@@ -3,6 +3,7 @@ package interisland.replication.feed.model;
 import interisland.base.health.Refusal;
 import interisland.base.store.Store;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.zone.NameRoom;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.delta.Series;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class Lessons {
    * Opens a segment for reading. One that cannot be read ends its series, unless it is only too
    * large for {@code nameRoom}.
    */
-  public ScriptReader open(byte[] segment, long nameRoom) {
+  public ScriptReader open(byte[] segment, NameRoom nameRoom) {
     if (Series.begins(segment)) {
       drop();
     }

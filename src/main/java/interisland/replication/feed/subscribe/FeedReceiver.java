@@ -175,7 +175,7 @@ public final class FeedReceiver {
   }
 
   private ScriptReader open(Feed feed, byte[] encoded) {
-    return feed.lessons.open(encoded, new AgreedRoom(context.store()).bytes());
+    return feed.lessons.open(encoded, context.ledger().nameRoom());
   }
 
   private void segment(Feed feed, FeedMessage.Segment segment, Function<Name, Draft> drafting) {

@@ -145,8 +145,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       return true; // a piece was lost, and the next question starts afresh
     }
     try {
-      ScriptReader encoded =
-          new Series().open(part.encoded(), new AgreedRoom(context.store()).bytes());
+      ScriptReader encoded = new Series().open(part.encoded(), context.ledger().nameRoom());
       if (part.transactions() == 0) {
         draft.applyEncodedPiece(encoded);
       } else {
