@@ -11,6 +11,7 @@ SHORT = "--short" in sys.argv
 ROOM = (88 if MIB == 256 else MIB // 2) * 2**20 // 8
 DATA = 4 if SHORT else 9960
 FULL = ROOM // (DATA + 32 + len("a.earth.") + 1)
+MOST = 2**24 * 0.99 / (DATA + 8)
 chance = random.Random(1)
 faults = []
 
@@ -55,15 +56,15 @@ def post(add=(), delete=()):
     return update(earth, "earth.", add, delete)[0] == 200
 
 
-held = records("a", FULL * 0.98) + records("b", FULL * 1.02) + records("e", FULL * 0.6)
-held += records("z", 2**24 * 0.99 / (DATA + 8))
+shares = {"a": 0.98, "b": 1.02, "e": 0.6, "z": 99}
+held = [line for name in shares for line in records(name, min(MOST, FULL * shares[name]))]
 earth, mars = pair(MIB, {"earth.": "\n".join(held) + "\n"}, earth_mib=MIB)
 step("the first copy", True, True)
 step("one more record", post(records("a", 1)), True)
-step("one more past the room", post(records("b", 1)), False)
+step("one more past the room", post(records("b", 1)), FULL > MOST)
 step("a child of the largest name", post(["kid.z.earth. 300 IN CNAME z.earth."]), True)
-step("deleting past the room", delete("b"), False)
-step("deleting two names past the room", delete("a", "e"), False)
+step("deleting several names past the room", delete("a", "e"), False)
+step("deleting past the room", delete("b"), FULL > MOST)
 step("deleting", delete("a"), True)
 step("adding", post(records("c", FULL * 0.49)), True)
 step("adding past the room", post(records("f", FULL * 0.52)), False)

@@ -33,6 +33,12 @@ final class Decoder {
     void accept(long sequence, byte[] symbol);
   }
 
+  /** Gives symbols that the decoder was not told, or null. */
+  interface Elsewhere {
+    byte @Nullable [] get(long sequence);
+  }
+
+  private final Elsewhere elsewhere;
   private final @Nullable Symbol[] known = new Symbol[REMEMBERED];
   private final NavigableMap<Long, Equation> equations = new TreeMap<>();
   private final Recovered recovered;
@@ -41,6 +47,11 @@ final class Decoder {
   private int knownCount;
 
   Decoder(Recovered recovered) {
+    this(recovered, _ -> null);
+  }
+
+  Decoder(Recovered recovered, Elsewhere elsewhere) {
+    this.elsewhere = elsewhere;
     this.recovered = recovered;
   }
 
@@ -78,8 +89,9 @@ final class Decoder {
     for (int term = terms.nextSetBit(0); term >= 0; term = terms.nextSetBit(term + 1)) {
       long sequence = repair.start() + term;
       Symbol symbol = known[(int) (sequence % REMEMBERED)];
-      if (symbol != null && symbol.sequence() == sequence) {
-        present.add(symbol.bytes());
+      byte[] bytes = symbol != null && symbol.sequence() == sequence ? symbol.bytes() : elsewhere.get(sequence);
+      if (bytes != null) {
+        present.add(bytes);
       } else {
         unknowns.set(place(sequence));
       }

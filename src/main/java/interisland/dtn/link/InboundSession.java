@@ -118,7 +118,7 @@ final class InboundSession implements CodingMemory.Holder {
     if (source.floor() > floor) {
       floor = source.floor();
       kept.remove(0, floor);
-      stripes.span.dropBelow(floor);
+      stripes.dropBelow(floor);
     }
     learn(source.sequence(), source.packet());
     readAll(now);

@@ -9,6 +9,7 @@ import java.util.Map;
  */
 final class StripeDecoder {
   final Span span = new Span();
+  private final SoftSymbols earlier = new SoftSymbols();
   private final Map<Long, Decoder> stripes = new HashMap<>();
   private final Decoder.Recovered recovered;
   private int shift;
@@ -19,6 +20,10 @@ final class StripeDecoder {
 
   void source(long sequence, byte[] symbol) {
     span.add(sequence, symbol);
+    earlier.dropBelow(sequence + 1 - Span.MAX_SYMBOLS);
+    if (sequence < span.start()) {
+      earlier.add(sequence, symbol);
+    }
     Decoder stripe = stripes.isEmpty() ? null : stripes.get(stripeOf(sequence));
     if (stripe != null) {
       stripe.source(sequence >> shift, symbol);
@@ -45,6 +50,11 @@ final class StripeDecoder {
     }
   }
 
+  void dropBelow(long sequence) {
+    span.dropBelow(sequence);
+    earlier.dropBelow(sequence);
+  }
+
   boolean isDecoding() {
     return !stripes.isEmpty();
   }
@@ -60,6 +70,9 @@ final class StripeDecoder {
 
   /** Gives up whole stripes, so that the others can still be finished. */
   void keep(int inSpan, int besideSpan) {
+    for (long at = span.start(); at < span.end() - inSpan; at++) {
+      earlier.add(at, span.get(at));
+    }
     span.keepLast(inSpan);
     int left = besideSpan;
     for (var each = stripes.values().iterator(); each.hasNext(); ) {
@@ -73,9 +86,9 @@ final class StripeDecoder {
   }
 
   private boolean lacksAny(Frame.Spare spare, Ranges done) {
-    long at = done.firstAbsent(Math.max(spare.start(), span.start()));
+    long at = done.firstAbsent(Math.max(spare.start(), earlier.start()));
     while (at <= spare.last()) {
-      if (stripeOf(at - spare.start()) == 0 && span.get(at) == null) {
+      if (stripeOf(at - spare.start()) == 0 && span.get(at) == null && earlier.get(at) == null) {
         return true;
       }
       at = done.firstAbsent(at + 1 + stripeOf(spare.start() - at - 1));
@@ -85,7 +98,7 @@ final class StripeDecoder {
 
   private Decoder begin(long stripe) {
     Decoder decoder =
-        new Decoder((place, symbol) -> recovered.accept(place << shift | stripe, symbol));
+        new Decoder((place, symbol) -> recovered.accept(place << shift | stripe, symbol), place -> earlier.get(place << shift | stripe));
     for (long at = span.start() + stripeOf(stripe - span.start());
         at < span.end();
         at += 1 << shift) {

@@ -141,6 +141,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return secondaries.all();
   }
 
+  public boolean hasSecondary(Name apex) {
+    return secondaries.all().stream().anyMatch(secondary -> secondary.takes(apex));
+  }
+
   /**
    * The secondaries, or none until the first `resume`, since a backup may have some that were
    * removed. Any thread may call.

@@ -1,5 +1,7 @@
 package interisland.node.admin;
 
+import interisland.zone.Zones;
+import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** An operator's orders about single names: those held on demand, and overrides. */
 public final class NameRoutes implements RouteGroup {
   private record Row(Name name, Name zone, String verdict, String used) {}
+
+  /** A longer list of records is streamed. */
+  private static final int MAX_HELD_RECORDS = 100;
 
   private final Island island;
   private final Orders orders;
@@ -107,7 +112,12 @@ public final class NameRoutes implements RouteGroup {
 
   private void overrides(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    List<Rr> records = Overrides.all(orders.read(() -> island.state().zones().snapshot()));
-    call.json(200, Map.of("overrides", records.stream().map(Rr::toString).toList()));
+    Zones zones = orders.read(() -> island.state().zones().snapshot());
+    var body = Map.of("overrides", Overrides.all(zones).map(Rr::toString).iterator());
+    if (Overrides.all(zones).limit(MAX_HELD_RECORDS + 1).count() <= MAX_HELD_RECORDS) {
+      call.json(200, body);
+    } else {
+      Json.MAPPER.writeValue(call.stream("application/json"), body);
+    }
   }
 }

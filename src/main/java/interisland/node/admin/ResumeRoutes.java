@@ -155,7 +155,7 @@ public final class ResumeRoutes implements RouteGroup {
         primaries,
         resolvers(),
         secondaries(),
-        Overrides.all(island.state().zones().snapshot()).stream().map(Rr::toString).toList(),
+        Overrides.all(island.state().zones().snapshot()).map(Rr::toString).toList(),
         island.feeds().status().patterns(),
         parties());
   }

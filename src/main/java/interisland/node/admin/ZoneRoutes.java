@@ -1,5 +1,7 @@
 package interisland.node.admin;
 
+import interisland.zone.LargeSets;
+import interisland.origin.update.Signatures;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -120,6 +122,12 @@ public final class ZoneRoutes implements RouteGroup {
     boolean local = call.flag("local");
     boolean awaited = !local && isAwaited(apex);
     boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
+    if (!handedOver) {
+      Signatures.checkWhole(zone);
+      if (orders.read(() -> island.upstream().hasSecondary(apex))) {
+        zone.names().forEach(owner -> LargeSets.check(List.of(), zone.at(owner)));
+      }
+    }
     boolean keepSerial = handedOver || call.flag("keep_serial");
     int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
@@ -231,6 +239,9 @@ public final class ZoneRoutes implements RouteGroup {
       }
       if ((hidden || received.hidden()) && !dryRun) {
         requireHidden(apex);
+      }
+      if (!Admission.isSigned(held)) {
+        Signatures.checkWhole(file);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file);
       if (delta.isPresent()

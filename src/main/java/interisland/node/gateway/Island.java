@@ -55,6 +55,7 @@ public record Island(
         state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
     Ceilings ceilings = state.add(new Ceilings(state, ledger));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
+    updates.connect(upstream::hasSecondary);
     state.add(feeds);
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));

@@ -1,5 +1,6 @@
 package interisland.origin.transfer;
 
+import interisland.base.time.Loop;
 import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
@@ -13,6 +14,10 @@ import java.util.function.Supplier;
 
 /** Keeps what transfers hold within {@link Share#TRANSFERS}. Any thread may call. */
 final class TransferRoom {
+  /** After this a transfer gives up its place, since those ahead may read as slowly as they like. */
+  static final long WAIT_MS = 20_000;
+
+  private final Loop loop;
   private final long limit;
 
   /** No piece is larger than this, unless it has a large name. */
@@ -22,7 +27,8 @@ final class TransferRoom {
   private long taken;
   private int turns;
 
-  TransferRoom(HeapBudget heap) {
+  TransferRoom(HeapBudget heap, Loop loop) {
+    this.loop = loop;
     limit = heap.bytesFor(Share.TRANSFERS);
     ordinary = Math.min(2 << 20, limit / 4);
   }
@@ -33,6 +39,9 @@ final class TransferRoom {
   <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> read, Executor executor) {
     CompletableFuture<Boolean> turn = new CompletableFuture<>();
     change(() -> waiting.add(turn));
+    if (!turn.isDone()) {
+      loop.execute(() -> loop.schedule(WAIT_MS, () -> giveUp(turn)));
+    }
     return turn.thenComposeAsync(_ -> read.get(), executor)
         .whenComplete((_, _) -> change(() -> turns--));
   }
@@ -45,8 +54,7 @@ final class TransferRoom {
   synchronized long take(long bytes) {
     long charge = Math.min(bytes, limit - limit / 4);
     if (charge > ordinary && taken + charge > limit) {
-      throw new Refusal(
-          Refusal.Reason.TOO_MANY, "transfers hold all the memory that they may; ask again");
+      throw full();
     }
     taken += charge;
     return charge;
@@ -54,6 +62,19 @@ final class TransferRoom {
 
   void giveBack(long charge) {
     change(() -> taken -= charge);
+  }
+
+  private void giveUp(CompletableFuture<Boolean> turn) {
+    synchronized (this) {
+      if (!waiting.remove(turn)) {
+        return;
+      }
+    }
+    turn.completeExceptionally(full());
+  }
+
+  private static Refusal full() {
+    return new Refusal(Refusal.Reason.TOO_MANY, "transfers hold all the memory that they may; ask again");
   }
 
   /** Changes the accounts, and begins the turns that then have room. */

@@ -45,7 +45,7 @@ public final class Transfers {
   private final Executor stateLoop;
   private final Executor background;
   private final TransferPlaces places;
-  private final TransferRoom room = new TransferRoom(HeapBudget.PROCESS);
+  private final TransferRoom room;
   private final ServedClients clients = new ServedClients();
 
   /**
@@ -63,6 +63,7 @@ public final class Transfers {
     this.ledger = ledger;
     this.stateLoop = stateLoop;
     this.background = background;
+    room = new TransferRoom(HeapBudget.PROCESS, stateLoop);
     places = new TransferPlaces(stateLoop, MAX_AT_ONCE);
   }
 

@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.zone.LargeSets;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -139,6 +140,11 @@ final class Change {
     if (owned.ttls != null && !ZoneRules.isSignature(record.type())) {
       owned.ttls.put(record.type(), record.ttl());
     }
+  }
+
+  /** Refuses what {@link LargeSets} does. */
+  void checkForSecondaries() {
+    owners.values().forEach(owned -> LargeSets.check(owned.before, owned.records));
   }
 
   /** Adds the transaction to the draft, unless it changes nothing. */

@@ -16,8 +16,10 @@ final class OpenZone {
   private final SerialLimit limit;
   private final LastUpdates lastUpdates;
   private final boolean refusesUpdates;
+  private final boolean hasSecondary;
 
-  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates) {
+  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary) {
+    this.hasSecondary = hasSecondary;
     this.draft = draft;
     this.limit = limit;
     this.lastUpdates = lastUpdates;
@@ -49,7 +51,15 @@ final class OpenZone {
     lastUpdates.loaded(before, draft.soa(), draft.head(), transaction.fileBase());
   }
 
+  /** Refuses what is wrong in a piece of a transaction, whatever the other pieces do. */
+  void admitPiece(Change change) {
+    if (hasSecondary) {
+      change.checkForSecondaries();
+    }
+  }
+
   private void admit(Change change) {
+    admitPiece(change);
     // An acknowledgement states a serial, so a zone that is held back takes only what frees it.
     if (limit.hold() == Hold.FORMED_AGAIN) {
       throw heldBack("as this island was formed again");

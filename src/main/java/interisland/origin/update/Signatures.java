@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.zone.Zone;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -22,7 +23,7 @@ import org.xbill.DNS.Type;
  * Keeps an update from breaking a zone whose SOA is signed. A gateway has no keys for zones, so
  * only a signer can change one: with the next SOA, and new signatures for whatever it changes.
  */
-final class Signatures {
+public final class Signatures {
   /**
    * What a large transaction's pieces did. It matters only if they leave the zone signed.
    *
@@ -89,6 +90,27 @@ final class Signatures {
   }
 
   /**
+   * Refuses a zone's first signed version if a set has no signature. No validator can fail on a zone
+   * that publishes no key, so that passes. Any thread may call.
+   */
+  public static void checkWhole(Zone zone) {
+    Name apex = zone.apex();
+    if (!Admission.isSigned(zone) || !Admission.has(zone.at(apex), Type.DNSKEY)) {
+      return;
+    }
+    for (Name owner : zone.names()) {
+      List<Rr> held = zone.at(owner);
+      Set<Integer> types = new TreeSet<>();
+      held.forEach(record -> types.add(record.type()));
+      types.remove(Type.RRSIG);
+      List<SetName> bare = unsigned(apex, owner, types, held);
+      if (!bare.isEmpty() && !isBelowCut(apex, owner, zone::at)) {
+        throw new Refusal(Refusal.Reason.FORBIDDEN, "the zone %s is signed, but %s %s has no signature; sign the file again".formatted(apex, owner, Rdata.typeName(bare.getFirst().type())));
+      }
+    }
+  }
+
+  /**
    * The sets that the edits alter, or take a signature from, and that are left with none. Each
    * needs one unless it {@link #isBelowCut}. At a cut only DS and NSEC are signed (RFC 4035, 2.2).
    */
@@ -100,18 +122,16 @@ final class Signatures {
           .add(record.type() == Type.RRSIG ? Admission.covered(record) : record.type());
     }
     List<SetName> sets = new ArrayList<>();
-    touched.forEach(
-        (owner, types) -> {
-          List<Rr> held = after.apply(owner);
-          held.forEach(record -> types.remove(Admission.covered(record)));
-          if (!owner.equals(apex) && Admission.has(held, Type.NS)) {
-            types.retainAll(Set.of(Type.DS, Type.NSEC));
-          }
-          types.stream()
-              .filter(type -> Admission.has(held, type))
-              .forEach(type -> sets.add(new SetName(owner, type)));
-        });
+    touched.forEach((owner, types) -> sets.addAll(unsigned(apex, owner, types, after.apply(owner))));
     return sets;
+  }
+
+  private static List<SetName> unsigned(Name apex, Name owner, Set<Integer> types, List<Rr> held) {
+    held.forEach(record -> types.remove(Admission.covered(record)));
+    if (!owner.equals(apex) && Admission.has(held, Type.NS)) {
+      types.retainAll(Set.of(Type.DS, Type.NSEC));
+    }
+    return types.stream().filter(type -> Admission.has(held, type)).map(type -> new SetName(owner, type)).toList();
   }
 
   /** Whether a name lies below a delegation, as glue does. */

@@ -131,6 +131,7 @@ final class Staging {
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);
       }
+      opener.apply(draft).admitPiece(change);
       change.applyAsPiece(doubts);
       ledger.stage(draft);
       save(old.after(part.index() + 1, draft));

@@ -35,6 +35,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final Receipts receipts;
   private final Headroom headroom;
   private final LastUpdates lastUpdates;
+  private Predicate<Name> hasSecondary = _ -> false;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
   public UpdateSubject(StateContext replica, Ledger ledger, Predicate<Name> followsPrimary) {
@@ -47,6 +48,11 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         new Staging(
             replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
     receipts = new Receipts(replica);
+  }
+
+  /** Takes the test of which zones have a secondary. It reads replicated state. */
+  public void connect(Predicate<Name> zoneHasSecondary) {
+    hasSecondary = zoneHasSecondary;
   }
 
   StateContext replica() {
@@ -188,7 +194,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   private OpenZone open(Draft draft, SerialLimits limits) {
     return new OpenZone(
-        draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates);
+        draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates, hasSecondary.test(draft.soa().owner()));
   }
 
   private void checkUpdatable(Name apex) {

@@ -1,7 +1,5 @@
 package interisland.zone.delta;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteReader;
@@ -20,7 +18,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -70,7 +70,10 @@ public final class CopyCodec {
       }
     }
     ByteStrings.sort(keys);
-    Iterator<Supplier<List<Rr>>> names = keys.stream().<Supplier<List<Rr>>>map(key -> () -> zone.at(Name.fromTreeKey(key))).iterator();
+    Iterator<Supplier<List<Rr>>> names =
+        keys.stream()
+            .<Supplier<List<Rr>>>map(key -> () -> zone.at(Name.fromTreeKey(key)))
+            .iterator();
     return new Parts(requireNonNull(zone.soa()), names, false);
   }
 
@@ -82,7 +85,8 @@ public final class CopyCodec {
     Iterator<Supplier<List<Rr>>> batches =
         StreamSupport.stream(zone.recordsInAnyOrder().spliterator(), false)
             .map(RecordBatch::toList)
-            .filter(records -> !records.isEmpty()).<Supplier<List<Rr>>>map(records -> () -> records)
+            .filter(records -> !records.isEmpty())
+            .<Supplier<List<Rr>>>map(records -> () -> records)
             .iterator();
     return new Parts(requireNonNull(zone.soa()), batches, true);
   }

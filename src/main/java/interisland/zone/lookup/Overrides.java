@@ -1,5 +1,7 @@
 package interisland.zone.lookup;
 
+import java.util.stream.StreamSupport;
+import java.util.stream.Stream;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -140,17 +142,13 @@ public final class Overrides {
     return held == null ? List.of() : held.records().stream().map(each -> at(name, each)).toList();
   }
 
-  /** Every overriding record, sorted. */
-  public static List<Rr> all(Zones zones) {
+  /** Every overriding record, sorted. They are read a name at a time, as they may be a million. */
+  public static Stream<Rr> all(Zones zones) {
     Zone zone = zone(zones);
-    List<Rr> records = new ArrayList<>();
-    for (Name key : zone == null ? List.<Name>of() : zone.names()) {
-      Name name = name(key);
-      requireNonNull(requireNonNull(zone).verdict(key))
-          .records()
-          .forEach(each -> records.add(at(name, each)));
-    }
-    return records.stream().sorted().toList();
+    Iterable<Name> keys = zone == null ? List.of() : zone.names();
+    List<Name> names =
+        StreamSupport.stream(keys.spliterator(), false).map(Overrides::name).sorted().toList();
+    return names.stream().flatMap(name -> of(zones, name).stream());
   }
 
   /**

@@ -31,9 +31,9 @@ class CodingMemoryTest {
     assertThat(sessions.getFirst().symbols()).isEqualTo(20);
   }
 
-  /** The sender's span is three times what the receiver can remember. */
+  /** The sender's span is three times what the receiver is sure to remember. */
   @Test
-  void spareRepairOfALargerSenderStaysInTheRoomAndGivesNoWrongSymbol() {
+  void spareRepairOfALargerSenderStaysInTheRoomAndMakesGoodEveryLoss() {
     Map<Long, byte[]> got = new HashMap<>();
     InboundSession inbound =
         new InboundSession(1, (sequence, symbol) -> got.put(sequence, symbol) == null);
@@ -51,10 +51,6 @@ class CodingMemoryTest {
       memory.grew(1);
       inbound.spare(encoder.repair(false, 2_000_000), 0, 0);
       assertThat((long) inbound.symbols()).isLessThanOrEqualTo(ROOM);
-    }
-    for (int sequence = 50; sequence < 3000; sequence += 100) {
-      memory.grew(1);
-      inbound.source(new Frame.Source(1, sequence, 0, symbol(sequence)), 0);
     }
     assertThat(got).hasSize(3000);
     got.forEach((sequence, symbol) -> assertThat(symbol).isEqualTo(symbol(sequence)));

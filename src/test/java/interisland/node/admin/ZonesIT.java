@@ -73,6 +73,22 @@ class ZonesIT {
   }
 
   @Test
+  void aFirstSigningMustSignEverySet(@TempDir Path folder) throws IOException {
+    StringBuilder signed = new StringBuilder("@ DNSKEY 257 3 13 " + "A".repeat(86) + "==\n");
+    for (String set : new String[] {"@ RRSIG SOA", "@ RRSIG NS", "@ RRSIG DNSKEY", "ns RRSIG A"}) {
+      signed.append(set).append(" 13 2 60 9 1 1 safe.earth. AQNR\n");
+    }
+    signed.append("ns A 10.0.0.1\ncut NS glue.cut\nglue.cut A 10.0.0.2\n");
+    String bare = signed + "new A 10.0.0.3";
+    assertThat(at("earth", "zone", "add", zone(folder, "safe.earth.", 1, bare)).err())
+        .contains("new.safe.earth. A has no signature");
+    at("earth", "zone", "add", zone(folder, "safe.earth.", 1, "new A 10.0.0.3")).ok();
+    assertThat(at("earth", "zone", "load", zone(folder, "safe.earth.", 2, bare)).err())
+        .contains("new.safe.earth. A has no signature");
+    at("earth", "zone", "load", zone(folder, "safe.earth.", 2, signed.toString())).ok();
+  }
+
+  @Test
   void aSignedZoneIsNeverGivenAnotherSerial(@TempDir Path folder) throws IOException {
     Path file = zone(folder, "vault.earth.", 7, "@ RRSIG SOA 13 2 60 9 1 1 vault.earth. AQNR");
     at("earth", "zone", "add", file).ok();

@@ -119,6 +119,20 @@ class SmallMachineIT {
   }
 
   @Test
+  void overridesThatOutgrowTheHeapAsTextAreListed() throws Exception {
+    try (Drill drill = Drill.alone("small-overrides", 1)) {
+      restart(drill, "earth", "256m");
+      String records = "[" + text(100) + "]";
+      for (int i = 1; i <= 20; i++) {
+        String name = "n" + i + ".earth.";
+        byte[] body = records.replace("keys.earth.", name).getBytes(US_ASCII);
+        var reply = drill.client("earth-1").post("/v1/admin/overrides/set?name=" + name, body);
+        assertThat(reply.body().path("overrides").size()).isEqualTo(100 * i);
+      }
+    }
+  }
+
+  @Test
   void theLongestPlanReplacesAnotherAsLong() throws Exception {
     replaceLongestPlan("2g");
   }
@@ -178,7 +192,8 @@ class SmallMachineIT {
     update(drill, "earth-1", deletes, adds);
   }
 
-  private static void update(Drill drill, String node, String deletes, String adds) throws Exception {
+  private static void update(Drill drill, String node, String deletes, String adds)
+      throws Exception {
     String update =
         "{\"zone\": \"earth.\", \"delete\": [" + deletes + "], \"add\": [" + adds + "]}\n";
     drill.client(node).post("/v1/updates", update.getBytes(US_ASCII));

@@ -1,5 +1,6 @@
 package interisland.origin.transfer;
 
+import interisland.base.time.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.heap.HeapBudget;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
 class TransferRoomTest {
-  private final TransferRoom room = new TransferRoom(new HeapBudget(8 << 20));
+  private final Scheduler scheduler = new Scheduler();
+  private final TransferRoom room = new TransferRoom(new HeapBudget(8 << 20), scheduler.newHost());
   private final CompletableFuture<Boolean> reading = new CompletableFuture<>();
 
   @Test
@@ -37,6 +39,16 @@ class TransferRoomTest {
     assertThat(all).noneMatch(CompletableFuture::isDone);
     reading.complete(true);
     assertThat(all).allSatisfy(each -> assertThat(each).isCompleted());
+  }
+
+  @Test
+  void aWaitBehindStalledReadersEnds() {
+    var all = Stream.generate(() -> transfer(40)).limit(10).toList();
+    scheduler.runFor(TransferRoom.WAIT_MS + 1);
+    assertThat(all.getFirst()).isNotDone();
+    assertThat(all.getLast()).isCompletedExceptionally();
+    reading.complete(true);
+    assertThat(transfer(300)).isCompleted();
   }
 
   /** Begins to send one name of so many records, of 10 kB each. */

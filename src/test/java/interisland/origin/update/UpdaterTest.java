@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.zone.NameRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +105,41 @@ class UpdaterTest {
         retimed.stream().map(rr -> new Transaction(EARTH, List.of(rr), List.of())).toList();
     assertThat(replica.await(updater.apply(each)).count()).isEqualTo(100);
     assertThat(replica.state.position() - before).isEqualTo(100);
+  }
+
+  @Test
+  void aSetCannotOutgrowAMessageInAZoneWithASecondary() {
+    assertThat(apply(set("old", 0, 70)).refusal()).isNull();
+    subject.connect(EARTH::equals);
+    assertThat(apply(set("keys", 0, 64)).refusal()).isNull();
+    assertThat(apply(set("keys", 64, 65)).refusal()).hasMessageContaining("BIND");
+    assertThat(apply(set("pieces", 0, 250)).refusal()).hasMessageContaining("BIND");
+    assertThat(apply(set("old", 70, 71)).refusal()).isNull();
+    assertThat(at("keys.earth.")).hasSize(64);
+  }
+
+  @Test
+  void aCommandRefusesToEditANameThatIsPastTheIslandsRoom() {
+    apply(set("keys", 0, 100));
+    ledger.setNameRoom(new NameRoom(100_000));
+    Transaction deletion = new Transaction(EARTH, set("keys", 0, 1).adds(), List.of());
+    assertThat(apply(deletion).refusal()).hasMessageContaining("too large for the heap");
+    assertThat(apply(set("new", 0, 49)).refusal()).hasMessageContaining("too large for the heap");
+    assertThat(apply(set("below.keys", 0, 47)).refusal()).isNull();
+    ledger.setNameRoom(NameRoom.ANY);
+    assertThat(apply(deletion).refusal()).isNull();
+    assertThat(at("keys.earth.")).hasSize(99);
+  }
+
+  /** Adds records of 1,000 bytes to one set. */
+  private static Transaction set(String label, int from, int to) {
+    List<Rr> records = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      byte[] data = new byte[1000];
+      data[0] = (byte) i;
+      records.add(new Rr(Name.of(label + ".earth."), 65_300, 300, data));
+    }
+    return new Transaction(EARTH, List.of(), records);
   }
 
   @Test
