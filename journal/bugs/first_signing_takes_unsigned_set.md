@@ -1,4 +1,4 @@
-# A zone's first signing may leave a set unsigned
+# A zone's first signing could leave a set unsigned
 
 Script: `first_signing_takes_unsigned_set`. Found by the independent check of the fixes for repeated and abandoned requests.
 
@@ -6,6 +6,8 @@ Script: `first_signing_takes_unsigned_set`. Found by the independent check of th
 
 **Cause.** `Signatures.check` passes over a first signing, and `zone add` has no such test.
 
-**Fix.** None has been tried yet; the manual now states the limit. It needs a walk of the whole zone, where the present test reads only the edits.
+**Fix.** `Signatures.checkWhole` walks the file at the gateway that receives it. It passes a zone with no DNSKEY, which nobody can validate, and the version that a move promised, which must be taken as it is.
 
-**Test.** `checks/known/first_signing_takes_unsigned_set.py`, which is expected to fail.
+**Cost.** One more reading of the file. The zones that an island is formed with, and an update that first signs the SOA, are not checked.
+
+**Test.** `ZonesIT.aFirstSigningMustSignEverySet`.

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * BIND fails every transfer of a zone with a set that outgrows a DNS message. Such a set can be read
- * over HTTP, so it is refused only in a zone that has a secondary.
+ * BIND fails every transfer of a zone with a set that outgrows a DNS message. Such a set can be
+ * read over HTTP, so it is refused only in a zone that has a secondary.
  */
 public final class LargeSets {
   /** BIND's limit, for which each record counts at most eight bytes beside its data. */
@@ -23,7 +23,9 @@ public final class LargeSets {
 
   private LargeSets() {}
 
-  /** Refuses a name's next records if they take a set past the limit. One that was past may stay. */
+  /**
+   * Refuses a name's next records if they take a set past the limit. One that was past may stay.
+   */
   public static void check(List<Rr> before, List<Rr> after) {
     if (NameRoom.weight(after) <= MAX_BYTES) {
       return;
@@ -42,7 +44,10 @@ public final class LargeSets {
 
   private static Map<Kind, Integer> sizes(List<Rr> records) {
     Map<Kind, Integer> sizes = new HashMap<>();
-    records.forEach(record -> sizes.merge(new Kind(record), Records.HEADER_BYTES + record.data().length, Integer::sum));
+    records.forEach(
+        record ->
+            sizes.merge(
+                new Kind(record), Records.HEADER_BYTES + record.data().length, Integer::sum));
     return sizes;
   }
 }

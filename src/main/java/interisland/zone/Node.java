@@ -259,8 +259,9 @@ public final class Node {
     return glue;
   }
 
+  /** The list lasts until the node is used again. */
   List<Rr> records(Name owner) {
-    return Records.unpack(owner, bytes, recordsFrom, size);
+    return Records.list(owner, bytes, recordsFrom, size);
   }
 
   /** Writes the entry's whole name at the start of the array, and returns its length. */

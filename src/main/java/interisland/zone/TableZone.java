@@ -123,9 +123,12 @@ final class TableZone implements Zone {
     if (!whole()) {
       glue = kind == Kind.DELEGATED ? node.foreignGlue() : glue;
     } else if (kind == Kind.REDIRECTED) {
-      records.removeIf(record -> record.type() != Type.DNAME);
+      records = records.stream().filter(record -> record.type() == Type.DNAME).toList();
     } else if (kind == Kind.DELEGATED) {
-      records.removeIf(record -> record.type() != Type.NS && record.type() != Type.DS);
+      records =
+          records.stream()
+              .filter(record -> record.type() == Type.NS || record.type() == Type.DS)
+              .toList();
       glue = glue(records);
     }
     return new Verdict(kind, records, glue);
@@ -166,9 +169,7 @@ final class TableZone implements Zone {
   @Override
   public List<Rr> at(Name owner) {
     Node node = new Node();
-    return whole() && table.read(owner, node)
-        ? Records.list(owner, node.bytes(), node.recordsFrom(), node.recordsTo())
-        : List.of();
+    return whole() && table.read(owner, node) ? node.records(owner) : List.of();
   }
 
   @Override

@@ -89,7 +89,10 @@ final class Decoder {
     for (int term = terms.nextSetBit(0); term >= 0; term = terms.nextSetBit(term + 1)) {
       long sequence = repair.start() + term;
       Symbol symbol = known[(int) (sequence % REMEMBERED)];
-      byte[] bytes = symbol != null && symbol.sequence() == sequence ? symbol.bytes() : elsewhere.get(sequence);
+      byte[] bytes =
+          symbol != null && symbol.sequence() == sequence
+              ? symbol.bytes()
+              : elsewhere.get(sequence);
       if (bytes != null) {
         present.add(bytes);
       } else {

@@ -98,7 +98,9 @@ final class StripeDecoder {
 
   private Decoder begin(long stripe) {
     Decoder decoder =
-        new Decoder((place, symbol) -> recovered.accept(place << shift | stripe, symbol), place -> earlier.get(place << shift | stripe));
+        new Decoder(
+            (place, symbol) -> recovered.accept(place << shift | stripe, symbol),
+            place -> earlier.get(place << shift | stripe));
     for (long at = span.start() + stripeOf(stripe - span.start());
         at < span.end();
         at += 1 << shift) {

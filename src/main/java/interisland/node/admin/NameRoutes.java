@@ -1,6 +1,5 @@
 package interisland.node.admin;
 
-import interisland.zone.Zones;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
@@ -14,6 +13,7 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.ticket.TicketCommand;
+import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Overrides;
 import java.io.IOException;

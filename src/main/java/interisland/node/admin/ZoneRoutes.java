@@ -1,7 +1,5 @@
 package interisland.node.admin;
 
-import interisland.zone.LargeSets;
-import interisland.origin.update.Signatures;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +19,7 @@ import interisland.origin.serial.Hold;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.update.Signatures;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.LastUpdates;
@@ -33,6 +32,7 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.zone.Admission;
+import interisland.zone.LargeSets;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.Base;

@@ -1,9 +1,9 @@
 package interisland.origin.transfer;
 
-import interisland.base.time.Loop;
 import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
+import interisland.base.time.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,9 @@ import java.util.function.Supplier;
 
 /** Keeps what transfers hold within {@link Share#TRANSFERS}. Any thread may call. */
 final class TransferRoom {
-  /** After this a transfer gives up its place, since those ahead may read as slowly as they like. */
+  /**
+   * After this a transfer gives up its place, since those ahead may read as slowly as they like.
+   */
   static final long WAIT_MS = 20_000;
 
   private final Loop loop;
@@ -74,7 +76,8 @@ final class TransferRoom {
   }
 
   private static Refusal full() {
-    return new Refusal(Refusal.Reason.TOO_MANY, "transfers hold all the memory that they may; ask again");
+    return new Refusal(
+        Refusal.Reason.TOO_MANY, "transfers hold all the memory that they may; ask again");
   }
 
   /** Changes the accounts, and begins the turns that then have room. */

@@ -1,12 +1,12 @@
 package interisland.origin.update;
 
-import interisland.zone.LargeSets;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Admission;
+import interisland.zone.LargeSets;
 import interisland.zone.NameRoom;
 import interisland.zone.ZoneRules;
 import interisland.zone.journal.Draft;

@@ -1,6 +1,5 @@
 package interisland.origin.update;
 
-import interisland.zone.Zone;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -8,6 +7,7 @@ import interisland.dns.Rdata;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Admission;
+import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,8 +90,8 @@ public final class Signatures {
   }
 
   /**
-   * Refuses a zone's first signed version if a set has no signature. No validator can fail on a zone
-   * that publishes no key, so that passes. Any thread may call.
+   * Refuses a zone's first signed version if a set has no signature. No validator can fail on a
+   * zone that publishes no key, so that passes. Any thread may call.
    */
   public static void checkWhole(Zone zone) {
     Name apex = zone.apex();
@@ -105,7 +105,10 @@ public final class Signatures {
       types.remove(Type.RRSIG);
       List<SetName> bare = unsigned(apex, owner, types, held);
       if (!bare.isEmpty() && !isBelowCut(apex, owner, zone::at)) {
-        throw new Refusal(Refusal.Reason.FORBIDDEN, "the zone %s is signed, but %s %s has no signature; sign the file again".formatted(apex, owner, Rdata.typeName(bare.getFirst().type())));
+        throw new Refusal(
+            Refusal.Reason.FORBIDDEN,
+            "the zone %s is signed, but %s %s has no signature; sign the file again"
+                .formatted(apex, owner, Rdata.typeName(bare.getFirst().type())));
       }
     }
   }
@@ -122,7 +125,8 @@ public final class Signatures {
           .add(record.type() == Type.RRSIG ? Admission.covered(record) : record.type());
     }
     List<SetName> sets = new ArrayList<>();
-    touched.forEach((owner, types) -> sets.addAll(unsigned(apex, owner, types, after.apply(owner))));
+    touched.forEach(
+        (owner, types) -> sets.addAll(unsigned(apex, owner, types, after.apply(owner))));
     return sets;
   }
 
@@ -131,7 +135,10 @@ public final class Signatures {
     if (!owner.equals(apex) && Admission.has(held, Type.NS)) {
       types.retainAll(Set.of(Type.DS, Type.NSEC));
     }
-    return types.stream().filter(type -> Admission.has(held, type)).map(type -> new SetName(owner, type)).toList();
+    return types.stream()
+        .filter(type -> Admission.has(held, type))
+        .map(type -> new SetName(owner, type))
+        .toList();
   }
 
   /** Whether a name lies below a delegation, as glue does. */

@@ -194,7 +194,10 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   private OpenZone open(Draft draft, SerialLimits limits) {
     return new OpenZone(
-        draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates, hasSecondary.test(draft.soa().owner()));
+        draft,
+        limits.of(draft.soa().owner(), Serials.of(draft.soa())),
+        lastUpdates,
+        hasSecondary.test(draft.soa().owner()));
   }
 
   private void checkUpdatable(Name apex) {

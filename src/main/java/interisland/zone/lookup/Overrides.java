@@ -1,7 +1,5 @@
 package interisland.zone.lookup;
 
-import java.util.stream.StreamSupport;
-import java.util.stream.Stream;
 import static interisland.base.health.Refusal.invalid;
 import static java.util.Objects.requireNonNull;
 
@@ -18,9 +16,10 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneRules;
 import interisland.zone.Zones;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 

@@ -36,6 +36,19 @@ class SmallMachineIT {
   }
 
   @Test
+  void aNameThatHasGrownToTheRoomCanBeDeleted() throws Exception {
+    try (Drill drill = Drill.alone("small-deletion", 1)) {
+      restart(drill, "earth", "256m");
+      for (int count : new int[] {550, 280, 140, 70}) {
+        addText(drill, count);
+      }
+      drill.lab().nsupdate("earth-1", "earth.", "update delete keys.earth.").ok();
+      restart(drill, "earth", "256m");
+      drill.await("earth-1", "keys.earth.", "nxdomain");
+    }
+  }
+
+  @Test
   void bodiesThatTheHeapCannotHoldAreRefused() throws Exception {
     try (Drill drill = Drill.alone("small-bodies", 1)) {
       restart(drill, "earth", "256m");
@@ -96,7 +109,7 @@ class SmallMachineIT {
       drill.awaitAlarm("tharsis-1", "zone-stopped");
       drill.lab().command("refill", "earth.", "--island", "tharsis").ok();
       drill.await("tharsis-1", "keys.earth.", "nodata");
-      drill.add("earth-1", "below.keys.earth.");
+      update(drill, "", "\"below.keys.earth. 60 IN A 10.0.0.1\"");
       drill.await("tharsis-1", "below.keys.earth.", "ok");
       restart(drill, "tharsis", "256m");
     }

@@ -1,9 +1,9 @@
 package interisland.origin.transfer;
 
-import interisland.base.time.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.heap.HeapBudget;
+import interisland.base.time.Scheduler;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package interisland.origin.update;
 
-import interisland.zone.NameRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Claim;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;

@@ -1,0 +1,11 @@
+# Deleting a large name ended a small gateway at every start
+
+Script: `deleting_large_name_kills_gateway_for_good`. Part of KC3. Found by the independent check of the fixes for memory.
+
+**How it showed.** A gateway of 256 MiB took a name of 9 MB by `zone add`, and ran out of heap each time that it applied the update that deleted it.
+
+**Cause.** Only additions were compared with the heap, and only before they were proposed.
+
+**Fix.** [Any name is now held in a small heap, and one rule bounds its edits.](../large-names.md) That page has the cost.
+
+**Tests.** `UpdaterTest.aCommandRefusesToEditANameThatIsPastTheIslandsRoom`, and `SmallMachineIT.aNameThatHasGrownToTheRoomCanBeDeleted`.
