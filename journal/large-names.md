@@ -33,6 +33,8 @@ A large transaction is also checked before it is proposed, since its command alo
 
 **A failed first version.** An origin died adding 5.6 MB. The dump showed 17 MB kept by a copy of another name, and 7 MB by `Guesses`.
 
+**Reading it.** A lookup of such a name over HTTP then ended the gateway, since one call with a token may pass the calls' budget. An answer now has half of the heap, and gets 413 beyond. The gateway's own lookups, some of which run in commands, read at most 1 MiB of a set.
+
 ## Cost
 
 - A name past the room is served and copied, but cannot be edited or deleted on that island until it has more memory. `zone remove` still works.
@@ -43,3 +45,5 @@ A large transaction is also checked before it is proposed, since its command alo
 ## What is left
 
 A gateway that joins with less heap, or restarts with less, may have to apply entries that were logged under a larger room. One of those can still end it at each start. `shrunk_gateway_replays_large_name` shows it.
+
+By reading, an origin that is asked for a name of a million small records in a signed zone still makes an object of each before it refuses (`ProvedVerdicts`). So does a primary's IXFR that touches such a name (`IxfrAdmission`, `Route`).

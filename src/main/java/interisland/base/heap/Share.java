@@ -20,6 +20,9 @@ public enum Share {
   /** One request's body that is read whole. For a moment it is held twice. */
   BODY(4, 256),
 
+  /** One answer over HTTP, as records and as JSON. */
+  ANSWER(2, 4096),
+
   /** The records of a name that a transaction works on. They are held some four times over. */
   NAME(8, 120);
 

@@ -66,6 +66,7 @@ final class TransferRoom {
     change(() -> taken -= charge);
   }
 
+  @SuppressWarnings("UndefinedEquals") // each turn is its own object
   private void giveUp(CompletableFuture<Boolean> turn) {
     synchronized (this) {
       if (!waiting.remove(turn)) {

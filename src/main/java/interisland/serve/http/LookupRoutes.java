@@ -2,6 +2,8 @@ package interisland.serve.http;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
+import interisland.base.heap.Share;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -209,13 +211,23 @@ public final class LookupRoutes implements RouteGroup {
   }
 
   private Answer answer(Call call, Zones zones, Question question) {
+    long[] room = {HeapBudget.PROCESS.bytesFor(Share.ANSWER)};
     return Lookup.answer(
         zones,
         question.name(),
         question.type(),
         replica.clock().now(),
         usage,
-        bytes -> call.hold(HEAP_A_RECORD + HEAP_A_BYTE * bytes));
+        bytes -> {
+          long heap = HEAP_A_RECORD + HEAP_A_BYTE * bytes;
+          room[0] -= heap;
+          if (room[0] < 0) {
+            throw new Refusal(
+                Refusal.Reason.TOO_LARGE,
+                "the answer is too large for this node's heap; read it by `zone export` or AXFR");
+          }
+          call.hold(heap);
+        });
   }
 
   private static Requester requester(Call call) {

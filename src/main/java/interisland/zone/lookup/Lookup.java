@@ -12,11 +12,17 @@ import java.util.function.IntConsumer;
 
 /** Looks a name up for a caller that wants records and not a DNS message. Any thread may call. */
 public final class Lookup {
+  private static final int MAX_UNCHARGED_BYTES = 1 << 20;
+
   private Lookup() {}
 
-  /** Follows aliases through every zone. ANY gives every set. */
+  /**
+   * Follows aliases through every zone. ANY gives every set. Records past 1 MiB may be left out.
+   */
   public static Answer answer(Zones zones, Name name, int type, long now) {
-    return answer(zones, name, type, now, _ -> {}, _ -> {});
+    Walk walk = new Walk(_ -> {});
+    walk.limitTo(MAX_UNCHARGED_BYTES);
+    return answer(walk, zones, name, type, now, _ -> {});
   }
 
   /**

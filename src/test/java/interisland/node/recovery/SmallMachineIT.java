@@ -111,6 +111,9 @@ class SmallMachineIT {
       drill.await("tharsis-1", "keys.earth.", "nodata");
       update(drill, "", "\"below.keys.earth. 60 IN A 10.0.0.1\"");
       drill.await("tharsis-1", "below.keys.earth.", "ok");
+      assertThatThrownBy(
+              () -> drill.client("tharsis-1").get("/v1/lookup?name=keys.earth.&type=TXT"))
+          .hasMessageContaining("this node's heap");
       restart(drill, "tharsis", "256m");
     }
   }
