@@ -1,0 +1,83 @@
+package interisland.node.gateway;
+
+import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.external.xfr.UpstreamCommand;
+import interisland.origin.serial.PrimarySerials;
+import interisland.origin.suffixes.SuffixCommand;
+import interisland.replication.feed.model.FeedCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a data folder knew when a restore replaced it, and the backup may lack. Members' folders
+ * differ, so each gateway tells its island through the log, and the island takes what is news.
+ *
+ * @param left see {@link SuffixCommand.Left}
+ * @param followed the serials of the zones that followed a primary
+ */
+public record Recollection(
+    List<ZonePattern> hidden, SortedMap<Name, Long> left, SortedMap<Name, Integer> followed) {
+  private static final int NAMES_A_COMMAND = 500;
+  private static final long RETRY_MS = 100;
+
+  static Recollection of(Island island) {
+    SortedMap<Name, Long> left = new TreeMap<>();
+    island.directory().federation().deeds().all().stream()
+        .filter(deed -> !deed.holder().equals(island.state().island()))
+        .forEach(deed -> left.put(deed.suffix(), deed.generation()));
+    island.suffixes().leftOut().forEach(name -> left.put(name, Long.MAX_VALUE));
+    return new Recollection(
+        island.feeds().status().hidden(),
+        left,
+        new PrimarySerials(island.state(), island.ledger()).reached());
+  }
+
+  /** Ends once the island has heard all of it, however long that takes. Any thread may call. */
+  CompletableFuture<?> tell(Island island) {
+    CompletableFuture<Boolean> heard = new CompletableFuture<>();
+    tellUntil(island, heard);
+    return heard;
+  }
+
+  private void tellUntil(Island island, CompletableFuture<Boolean> heard) {
+    var _ =
+        tellOnce(island)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    heard.complete(true);
+                  } else {
+                    island.state().loop().schedule(RETRY_MS, () -> tellUntil(island, heard));
+                  }
+                },
+                island.state().loop());
+  }
+
+  private CompletableFuture<?> tellOnce(Island island) {
+    List<Command<?>> commands = new ArrayList<>(List.of(new FeedCommand.HideAgain(hidden)));
+    inCommands(left).forEach(some -> commands.add(new SuffixCommand.Left(some)));
+    inCommands(followed).forEach(some -> commands.add(new UpstreamCommand.HadFollowed(some)));
+    CompletableFuture<?> told = CompletableFuture.completedFuture(true);
+    for (Command<?> command : commands) {
+      told = told.thenComposeAsync(_ -> island.state().propose(command), island.state().loop());
+    }
+    return told;
+  }
+
+  private static <T> List<SortedMap<Name, T>> inCommands(SortedMap<Name, T> all) {
+    List<SortedMap<Name, T>> parts = new ArrayList<>();
+    all.forEach(
+        (name, value) -> {
+          if (parts.isEmpty() || parts.getLast().size() == NAMES_A_COMMAND) {
+            parts.add(new TreeMap<>());
+          }
+          parts.getLast().put(name, value);
+        });
+    return parts;
+  }
+}
