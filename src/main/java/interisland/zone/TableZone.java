@@ -123,9 +123,12 @@ final class TableZone implements Zone {
     if (!whole()) {
       glue = kind == Kind.DELEGATED ? node.foreignGlue() : glue;
     } else if (kind == Kind.REDIRECTED) {
-      records.removeIf(record -> record.type() != Type.DNAME);
+      records = records.stream().filter(record -> record.type() == Type.DNAME).toList();
     } else if (kind == Kind.DELEGATED) {
-      records.removeIf(record -> record.type() != Type.NS && record.type() != Type.DS);
+      records =
+          records.stream()
+              .filter(record -> record.type() == Type.NS || record.type() == Type.DS)
+              .toList();
       glue = glue(records);
     }
     return new Verdict(kind, records, glue);
@@ -171,13 +174,13 @@ final class TableZone implements Zone {
 
   @Override
   public int entryBytes(Name name) {
-    Node node = new Node();
-    return table.read(name, node) ? node.recordsTo() : 0;
+    Node node = Node.outline();
+    return table.read(name, node) ? node.entryBytes : 0;
   }
 
   @Override
   public boolean exists(Name name) {
-    return whole() && (name.equals(apex()) || table.read(name, new Node()));
+    return whole() && (name.equals(apex()) || table.read(name, Node.outline()));
   }
 
   @Override
