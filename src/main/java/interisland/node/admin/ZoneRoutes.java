@@ -19,6 +19,7 @@ import interisland.origin.serial.Hold;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.update.Signatures;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.LastUpdates;
@@ -31,6 +32,7 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.zone.Admission;
+import interisland.zone.LargeSets;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.Base;
@@ -120,6 +122,12 @@ public final class ZoneRoutes implements RouteGroup {
     boolean local = call.flag("local");
     boolean awaited = !local && isAwaited(apex);
     boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
+    if (!handedOver) {
+      Signatures.checkWhole(zone);
+      if (orders.read(() -> island.upstream().hasSecondary(apex))) {
+        zone.names().forEach(owner -> LargeSets.check(List.of(), zone.at(owner)));
+      }
+    }
     boolean keepSerial = handedOver || call.flag("keep_serial");
     int first = keepSerial ? own : orders.read(() -> serials.numbering(apex)).firstSerial(own);
     if (first != own) {
@@ -231,6 +239,9 @@ public final class ZoneRoutes implements RouteGroup {
       }
       if ((hidden || received.hidden()) && !dryRun) {
         requireHidden(apex);
+      }
+      if (!Admission.isSigned(held)) {
+        Signatures.checkWhole(file);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file);
       if (delta.isPresent()
