@@ -121,9 +121,13 @@ final class LaterLoads {
 
   /**
    * Exports of one version share a base, so only its records show that a file is the one that was
-   * loaded. It keeps some that were added, or has a new value for each.
+   * loaded. It keeps some that were added, or has a new value for each. A signed file and its
+   * unsigned source are two files.
    */
   private boolean areContinuedBy(Delta load, List<Rr> lost) {
+    if (Admission.has(lost, Type.RRSIG)) {
+      return false;
+    }
     Set<RecordSet> revised =
         load.adds().stream()
             .filter(record -> !dropped.contains(record.essence()))

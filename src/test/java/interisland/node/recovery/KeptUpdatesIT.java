@@ -319,6 +319,21 @@ class KeptUpdatesIT {
     }
   }
 
+  @Test
+  void theUnsignedSourceOfASignedFileDoesNotStripTheSignatures() throws Exception {
+    try (Drill drill = Drill.alone("unsigned-source", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      String source = lab.command("zone", "export", "farm.earth.").ok();
+      String signature =
+          "www.farm.earth. 60 RRSIG A 13 3 60 20600101000000 20200101000000 1 farm.earth. %s==\n"
+              .formatted("A".repeat(86));
+      lab.command("zone", "load", edited(drill, source + signature, 2, "www")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, source, 3, "www")).err())
+          .contains("RRSIG", "may never have had");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--updates", "--no-updates"})
   void aZoneThatHasHadNoUpdateGuardsItsLoadsFromAnExportThatMissedThem(String setting)
