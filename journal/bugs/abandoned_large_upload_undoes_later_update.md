@@ -18,7 +18,7 @@ Script: `abandoned_large_upload_undoes_later_update`. It has no id. Found by the
 
 **Cost.** Up to 12 MiB of the calls' budget for each upload, after a pause. A call that finds no room is refused.
 
-**What is left.** A change is still late if the close is lost, or the pause falls between the look and the log. No rule can end that, since a client may give up a moment before its change is saved. An upload that waited at a starting gateway is not read ahead.
+**What is left.** A change is still late if the close is lost, or the pause falls between the look and the log. No rule can end that, since a client may give up a moment before its change is saved. [An upload that waited at a starting gateway](upload-that-waited-for-a-start.md) was mended later.
 
 ## What an independent check then tried
 

@@ -52,7 +52,7 @@ public final class ApiServer implements AutoCloseable {
   public static final int MAX_HEADER_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-  private static final int BACKLOG = 4096;
+  static final int BACKLOG = 4096;
   private static final int POOLED_BYTES = 2 << 20;
   static final int POOLED_OF_A_SIZE = 64;
 

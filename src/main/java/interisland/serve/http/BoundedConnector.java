@@ -4,11 +4,16 @@ import interisland.dns.access.Access;
 import interisland.serve.ConnectionBudget;
 import interisland.serve.Standing;
 import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
@@ -31,11 +36,36 @@ final class BoundedConnector extends ServerConnector {
   /** Guards itself. */
   private final Map<Standing, SequencedSet<EndPoint>> idle = new EnumMap<>(Standing.class);
 
+  private final Set<Object> waitedForStart = ConcurrentHashMap.newKeySet();
+
   BoundedConnector(
       Server server, ConnectionBudget budget, Access access, ConnectionFactory... protocols) {
     super(server, 0, 1, protocols);
     this.budget = budget;
     this.access = access;
+  }
+
+  @Override
+  protected void doStart() throws Exception {
+    ServerSocketChannel port = (ServerSocketChannel) getTransport();
+    port.configureBlocking(false);
+    List<SocketChannel> waiting = new ArrayList<>();
+    for (SocketChannel next;
+        waiting.size() <= ApiServer.BACKLOG && (next = port.accept()) != null; ) {
+      waiting.add(next);
+    }
+    waitedForStart.addAll(waiting);
+    super.doStart();
+    for (SocketChannel channel : waiting) {
+      channel.configureBlocking(false);
+      configure(channel.socket());
+      getSelectorManager().accept(channel);
+    }
+  }
+
+  /** Whether the connection lay in the port's backlog until the server started. */
+  boolean hasWaitedForStart(EndPoint socket) {
+    return waitedForStart.contains(socket.getTransport());
   }
 
   @Override
@@ -58,6 +88,7 @@ final class BoundedConnector extends ServerConnector {
     synchronized (idle) {
       idle.values().forEach(sockets -> sockets.remove(socket));
     }
+    waitedForStart.remove(socket.getTransport());
     super.onEndPointClosed(socket);
   }
 

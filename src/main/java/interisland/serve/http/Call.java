@@ -202,6 +202,12 @@ public final class Call implements AutoCloseable {
     body.readAhead(bytes);
   }
 
+  /** Whether the call's connection was made before this node had begun to serve. */
+  boolean hasWaitedForStart() {
+    return ((BoundedConnector) request.getConnectionMetaData().getConnector())
+        .hasWaitedForStart(MeteredEndPoint.of(request));
+  }
+
   /**
    * Refuses a change whose client has given up. It may have made the change elsewhere since, and
    * later ones that this would undo.

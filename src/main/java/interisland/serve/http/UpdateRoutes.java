@@ -59,6 +59,7 @@ public final class UpdateRoutes implements RouteGroup {
     private final Call call;
     private final Map<Name, Integer> serials = new HashMap<>();
     private long heardAt = pauses.beforeArrival();
+    private boolean hasReadAhead;
     private long applied;
     private int faultLine;
     private int lastGoodLine;
@@ -160,9 +161,12 @@ public final class UpdateRoutes implements RouteGroup {
       }
     }
 
-    /** The close of a client that gave up in a pause waits behind all that it had sent. */
+    /**
+     * The close of a client that gave up in a pause or a start waits behind all that it had sent.
+     */
     private void readPastPauses() {
-      while (pauses.anySince(heardAt)) {
+      while (pauses.anySince(heardAt) || (!hasReadAhead && call.hasWaitedForStart())) {
+        hasReadAhead = true;
         heardAt = pauses.now();
         call.readAhead(IN_FLIGHT_BYTES);
       }

@@ -93,6 +93,24 @@ class AbandonedCallTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 12000"})
+  void soAreThoseThatWaitedForTheServerToStart(boolean closed, int applied) throws Exception {
+    InetAddress local = InetAddress.getLoopbackAddress();
+    try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+        var port = ApiServer.listen(new InetSocketAddress(local, 0));
+        Socket client = new Socket(local, port.socket().getLocalPort());
+        var _ =
+            new ApiServer(port, Optional.empty(), island.access, List.of(island.updateRoutes))) {
+      client.getOutputStream().write(request(UpdateRoutes.PATH, LINES.repeat(30), closed ? 1 : 0));
+      if (closed) {
+        client.shutdownOutput();
+      }
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .contains("\"applied\":" + applied);
+    }
+  }
+
   @Test
   void unsavedLinesAreDroppedWhenTheBodyBreaksOff() throws IOException {
     assertThat(abandon(UpdateRoutes.PATH, LINES, 9)).contains("broke off", "\"applied\":0");
