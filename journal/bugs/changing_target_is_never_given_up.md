@@ -1,9 +1,13 @@
-# An alias waits for good for a target that keeps changing
+# A failing target that kept changing was never given up
 
-Script: `changing_target_is_never_given_up`, in `checks/known`. It has no id. Found by the independent check of the second mends for outside names. It is open.
+Script: `changing_target_is_never_given_up`. It has no id. Found by the independent check of the mends for outside names. [An earlier mend](failing_address_ends_working_alias.md) exposed it.
 
-**How it shows.** An alias moves to a name whose A query fails and whose AAAA keeps changing. Hosts go on getting the old address, marked stale. c55464fd caused it.
+**How it showed.** An alias moved to a name whose A failed and whose AAAA kept changing. It stayed at its old target for good, marked stale.
 
-**Cause.** Each `Resolved` starts `failingSince` over.
+**Cause.** Each change was stored by two commands. The first ended the name's run of failures, and the second began a new one.
 
-**Left to try.** Keep that time while the name still fails.
+**Fix.** One command, `ResolvedInPart`, stores the verdict and keeps the run. A first answer that had expired is stored by it too.
+
+**Test.** `OutsideTest.aFailingSuccessorIsGivenUpThoughItsOtherRecordsKeepChanging`, for a new and a held target. Both cases were seen to fail without the fix.
+
+**Cost.** None. It saves a log entry for each such change.

@@ -475,9 +475,7 @@ final class Fetcher {
       }
       confirmations.remove(name);
       Verdict old = Renewal.unchanged(name, finding.verdict()).outdated(beganAt, bound()).verdict();
-      // A node's commands apply in the order proposed.
-      var _ = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, old)));
-      return commit(new OutsideCommand.Failed(zone.apex, name), retry());
+      return commit(new OutsideCommand.ResolvedInPart(zone.apex, name, old), retry());
     }
 
     private Agenda.Next succeed(Inquiry.Finding finding) {
@@ -571,13 +569,13 @@ final class Fetcher {
       Verdict verdict = renewal.verdict();
       boolean sound = renewal.isSound();
       CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
-      boolean changes = !verdict.equals(held) || (sound && !entry.isSound());
-      if (changes) {
+      boolean changes = !verdict.equals(held);
+      if (sound && (changes || !entry.isSound())) {
         stored = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, verdict)));
-      }
-      if (!sound && (changes || entry.isSound())) {
-        var failed = replica.propose(led(new OutsideCommand.Failed(zone.apex, name)));
-        stored = CompletableFuture.allOf(stored, failed);
+      } else if (changes) {
+        stored = replica.propose(led(new OutsideCommand.ResolvedInPart(zone.apex, name, verdict)));
+      } else if (!sound && entry.isSound()) {
+        stored = replica.propose(led(new OutsideCommand.Failed(zone.apex, name)));
       }
       return stored.handleAsync(
           (_, failure) -> {

@@ -38,6 +38,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -393,21 +394,14 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         }
       }
       case OutsideCommand.Resolved(Name apex, Name name, Verdict verdict) ->
-          change(
-              apex,
-              name,
-              (zone, entry) -> {
-                zone.requireRoom();
-                zone.note(name, entry.settled(false));
-                zone.hold(name, verdict);
-                wantTargets(name, entry.rank().weight());
-              });
+          hold(apex, name, verdict, entry -> entry.settled(false));
+      case OutsideCommand.ResolvedInPart(Name apex, Name name, Verdict verdict) ->
+          hold(apex, name, verdict, entry -> entry.failing(replica));
       case OutsideCommand.Failed(Name apex, Name name) ->
           change(
               apex,
               name,
-              (zone, entry) ->
-                  zone.note(name, entry.isSound() ? entry.failingFromNow(replica) : entry));
+              (zone, entry) -> zone.note(name, entry.abandoned() ? entry : entry.failing(replica)));
       case OutsideCommand.Abandon(Name apex, Name name) ->
           change(
               apex,
@@ -427,6 +421,18 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       }
     }
     return true;
+  }
+
+  private void hold(Name apex, Name name, Verdict verdict, UnaryOperator<Entry> standing) {
+    change(
+        apex,
+        name,
+        (zone, entry) -> {
+          zone.requireRoom();
+          zone.note(name, standing.apply(entry));
+          zone.hold(name, verdict);
+          wantTargets(name, entry.rank().weight());
+        });
   }
 
   /**

@@ -36,6 +36,9 @@ public sealed interface OutsideCommand extends Command<Object> {
 
   record Resolved(Name apex, Name name, Verdict verdict) implements OutsideCommand {}
 
+  /** A new verdict of a name that counts as failing, so a run of failures goes on or begins. */
+  record ResolvedInPart(Name apex, Name name, Verdict verdict) implements OutsideCommand {}
+
   /** Hosts of this island have read these names of a resolver's zone, its own or another's. */
   record Used(Name apex, List<Name> names) implements OutsideCommand {}
 

@@ -58,8 +58,11 @@ final class OutsideZone {
       return failingSince == 0 && !abandoned;
     }
 
-    Entry failingFromNow(StateContext replica) {
-      return new Entry(replica.time(), false, rank, replica.elapsed(), usedAt);
+    /** Failing from now, unless it already is. */
+    Entry failing(StateContext replica) {
+      return failingSince != 0
+          ? this
+          : new Entry(replica.time(), false, rank, replica.elapsed(), usedAt);
     }
 
     Entry settled(boolean nowAbandoned) {

@@ -1479,6 +1479,20 @@ class OutsideTest {
     assertThat(earth.lookUp("alias.earth.").last()).isEqualTo(Name.of(successor));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailingSuccessorIsGivenUpThoughItsOtherRecordsKeepChanging(boolean held) {
+    String old = "www.earth. 5 IN A 10.0.0.1";
+    publish("alias.earth. 5 IN CNAME www.earth.", old, "new.earth. 5 IN A 10.0.0.2");
+    fetch(mars, "alias.earth.", held ? "new.earth." : "www.earth.");
+    broken.add("new.earth.A");
+    for (int i = 1; i <= 20; i++) {
+      publish(old, "alias.earth. 5 IN CNAME new.earth.", "new.earth. 5 IN AAAA fd00::" + i);
+      world.scheduler.runFor(BOUND_MS / 10);
+    }
+    assertThat(earth.lookUp("alias.earth.").last()).isEqualTo(Name.of("new.earth."));
+  }
+
   private boolean ticketOutlastsFailingAddress(String otherRecord) {
     publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN " + otherRecord);
     broken.add("www.earth.A");
