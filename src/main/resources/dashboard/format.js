@@ -1,5 +1,7 @@
 // Text and elements. Whatever the node says goes into the page as text, never as markup.
 
+const MAX_ROWS = 25;
+
 export function element(tag, className, ...children) {
   const node = document.createElement(tag);
   node.className = className;
@@ -24,6 +26,11 @@ export function show(id, ...children) {
 export function table(headings, rows) {
   const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
   return element("table", "", row("th", headings), ...rows.map((cells) => row("td", cells)));
+}
+
+export function limited(headings, items, cells) {
+  const more = items.length > MAX_ROWS ? [note(`and ${count(items.length - MAX_ROWS)} more`)] : [];
+  return items.length ? [table(headings, items.slice(0, MAX_ROWS).map(cells)), ...more] : [];
 }
 
 export function bar(className, share) {
@@ -65,7 +72,10 @@ export async function call(path) {
   const reply = await fetch(path, { signal: AbortSignal.timeout(15000) }).catch(silent);
   const body = await reply.json().catch(silent);
   if (body.error) {
-    throw Object.assign(new Error(body.error), { refused: true, final: reply.status === 404 });
+    throw Object.assign(new Error(body.error), {
+      refused: true,
+      final: [400, 404, 414].includes(reply.status),
+    });
   }
   return body;
 }

@@ -1,7 +1,26 @@
 // The lookup box. After a miss it follows the ticket until the answer comes.
 import { call, duration, element, instant, note, pause, show, text } from "./format.js";
 
+const NO_SUCH_TICKET = "This island has no such ticket. An answered one is kept for 30 days.";
+
 let latest = 0;
+let missionTime = null;
+
+/** Takes the node's time, which may be far from the browser's. */
+export function noteTime(time) {
+  missionTime = time;
+}
+
+/** A node that does not answer leaves the last time that it gave. */
+async function asOf(answer) {
+  const plan = answer.silent
+    ? null
+    : await call("v1/contacts?before_s=0&after_s=1").catch(() => null);
+  if (plan) {
+    return `as of ${instant(plan.now_ms)}`;
+  }
+  return missionTime ? `some time after ${instant(missionTime)}` : "at an unknown time";
+}
 
 export function lookUp(form) {
   const fields = [...new FormData(form)].map(([key, value]) => [key, value.trim()]);
@@ -26,13 +45,16 @@ async function follow(query, first) {
     const answer = await call(
       ticket ? `v1/tickets/${encodeURIComponent(ticket)}` : `v1/lookup?${query}`,
     ).catch((error) => error);
+    const isPending = answer.status === "pending" || answer.awaiting;
+    const when = isPending ? "" : await asOf(answer);
     if (mine !== latest) {
       return;
     }
     if (answer instanceof Error) {
-      show("answer", element("p", "bad", answer.message));
+      const words = ticket && answer.final ? NO_SUCH_TICKET : answer.message;
+      show("answer", element("p", "bad", words), note(`This was so ${when}.`));
       ticket = answer.final ? null : ticket;
-    } else if (answer.status === "pending" || answer.awaiting) {
+    } else if (isPending) {
       ticket = answer.ticket;
       remember();
       show("ticket", "Ticket ", element("code", "", ticket));
@@ -40,7 +62,7 @@ async function follow(query, first) {
     } else {
       ticket = null;
       const name = answer.name ?? query.get("name");
-      show("answer", ...answered(answer), note(`For ${name}, as of ${instant(Date.now())}.`));
+      show("answer", ...answered(answer), note(`For ${name}, ${when}.`));
     }
     await pause(1000);
   } while (ticket && mine === latest);

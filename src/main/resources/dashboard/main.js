@@ -1,6 +1,7 @@
+import { showBacklog } from "./backlog.js";
 import { call, instant, note, pause, show, text } from "./format.js";
-import { lookUp, resumeTicket } from "./lookup.js";
-import { showAlarms, showBacklog, showNodes, showSites, showTiles, showZones } from "./panels.js";
+import { lookUp, noteTime, resumeTicket } from "./lookup.js";
+import { showAlarms, showHealth, showNodes, showSites, showTiles, showZones } from "./panels.js";
 import { refreshTimeline } from "./timeline.js";
 
 const MIN_PAUSE_MS = 1000;
@@ -36,7 +37,8 @@ async function refresh() {
   shown = status;
   document.title = `${status.node} · Interisland`;
   show("island", status.island);
-  show("health", text(status.health === "ok" ? "good" : "bad", status.summary));
+  showHealth(status);
+  noteTime(status.time);
   show("clock", text("faint", `Mission time ${instant(status.time)} · version ${status.version}`));
   for (const panel of [showAlarms, showTiles, showSites, showZones, showBacklog, showNodes]) {
     panel(status, plan);

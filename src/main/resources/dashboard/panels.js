@@ -1,38 +1,31 @@
 // The panels that show a node's status.
+import { heardAt, isOverdue, lightTimesOf } from "./backlog.js";
 import {
   bar,
   count,
   duration,
   element,
-  instant,
+  limited,
   metric,
   note,
   show,
   table,
   text,
 } from "./format.js";
-import { ways } from "./timeline.js";
 
-const MAX_ROWS = 25;
 const ALARMS_OF_A_KIND = 8;
 
-/** An origin whose link is open sends a heartbeat at least this often. */
-const HEARTBEAT_MS = 300000;
-
-/** Data counts as arriving for this long after the last of it. */
-const ARRIVING_MS = 5000;
-
-/** For each origin whose backlog is draining: the time and the size when it was first seen. */
-const drains = new Map();
-
-/** For each origin: its last heartbeat, the pieces received, and when more last came without one. */
-const arrivals = new Map();
-
-/** A count of received serials is shown until none has come for this long. */
-const LULL_MS = 60000;
-
-/** For each origin: where that count began, and where it stands. */
-const runs = new Map();
+/** Stale zones raise no alarm, since a blackout may be planned, but they must not look well. */
+export function showHealth({ health, summary, island, zones }) {
+  const stale = health === "ok" ? zones.filter((zone) => zone.stale).length : 0;
+  const which = stale === 1 ? "1 zone is" : `${count(stale)} zones are`;
+  show(
+    "health",
+    stale
+      ? text("warn", `${island} has no alarm, but ${which} stale`)
+      : text(health === "ok" ? "good" : "bad", summary),
+  );
+}
 
 export function showAlarms(status) {
   const card = (alarm) =>
@@ -53,7 +46,8 @@ export function showAlarms(status) {
 }
 
 /** The node lists the sites that have been behind longest first. */
-export function showSites({ sites = [], time }) {
+export function showSites(status) {
+  const { sites = [], time } = status;
   document.getElementById("fleet").hidden = sites.length < 2;
   const since = (ms) => duration((Date.parse(time) - ms) / 1000);
   const wanted = document.getElementById("site-filter").value.trim().toLowerCase();
@@ -70,7 +64,7 @@ export function showSites({ sites = [], time }) {
       (site) => [
         site.site,
         site.silent ? text("bad", "silent") : "ok",
-        site.heard_at ? `${since(site.heard_at)} ago` : "never",
+        site.heard_at ? `${since(heardAt(status, site.site))} ago` : "never",
         site.behind_since ? text("warn", since(site.behind_since)) : text("faint", "current"),
         metric(site.month_bytes, "B"),
       ],
@@ -132,7 +126,8 @@ function contact(status, plan) {
   const silent = status.alarms.filter((alarm) => alarm.kind.endsWith("-silent"));
   if (silent.length) {
     const who = silent[0].subject + others(silent);
-    return ["Contacts", "bad", "Silent", `${who}: out of reach until a link is mended`];
+    const planned = nextContact(silent[0].subject, own, plan);
+    return ["Contacts", "bad", "Silent", `${who}: no answer yet; ${planned}`];
   }
   const reached = (way) => `${way.island} in ${duration((way.arrival_ms - plan.now_ms) / 1000)}`;
   const open = plan.ways.filter((way) => way.wait_ms <= 0);
@@ -141,10 +136,36 @@ function contact(status, plan) {
   if (!open.length) {
     return ["Next contact", "warn", `in ${duration(closed[0].wait_ms / 1000)}`, later];
   }
+  const behind = status.alarms.filter((alarm) => alarm.kind === "feed-behind");
+  if (behind.length) {
+    return ["Contacts", "warn", "Catching up", `with ${behind[0].subject + others(behind)}`];
+  }
+  const lightTimes = lightTimesOf(status, plan);
+  const unheard = (status.feeds?.origins ?? []).filter(
+    (origin) =>
+      open.some((way) => way.island === origin.origin) &&
+      isOverdue(origin, status, lightTimes) &&
+      status.zones.some((zone) => zone.stale && zone.origin === origin.origin),
+  );
+  if (unheard.length) {
+    const who = unheard[0].origin + others(unheard);
+    return ["Contacts", "warn", "Waiting", `${who}: no recent heartbeat; a contact is planned now`];
+  }
   const now = open[0].island + others(open);
   return closed.length
     ? ["Contacts", "warn", "Partly open", `to ${now}; ${later}`]
     : ["Contacts", "", "Open", `to ${now}, by the plan`];
+}
+
+/** What the plan says of the way to an island, or of an own link to a relay. */
+function nextContact(party, ownLinks, plan) {
+  const link = ownLinks.find((each) => each.to === party && each.next);
+  const way = plan.ways.find((each) => each.island === party);
+  if (!way && !link) {
+    return "see its contacts in the plan";
+  }
+  const wait = way ? way.wait_ms : link.next.start_ms - plan.now_ms;
+  return wait > 0 ? `next contact in ${duration(wait / 1000)}` : "a contact is planned now";
 }
 
 export function showZones(status) {
@@ -184,115 +205,6 @@ export function showZones(status) {
   );
 }
 
-export function showBacklog(status, plan) {
-  if (!status.feeds || !status.answering) {
-    show("backlog", note("Unknown: this node is not current, or too busy to say."));
-    return;
-  }
-  const now = Date.parse(status.time);
-  const heard = (time) => (time ? `${duration((now - time) / 1000)} ago` : "never");
-  const { origins, subscribers } = status.feeds;
-  const lightTimes = ways(plan, status.island, (ms, next) => ms + next.delay_ms);
-  const isOverdue = (origin) =>
-    now - origin.last_heartbeat > HEARTBEAT_MS + (lightTimes.get(origin.origin) ?? 0);
-  const work = (origin) => origin.transactions_behind + origin.staged_bytes;
-  show(
-    "backlog",
-    ...limited(
-      ["From", "Last heartbeat", "Still to come"],
-      origins.toSorted((a, b) => work(b) - work(a)),
-      (origin) => [
-        origin.origin,
-        heard(origin.last_heartbeat),
-        text("", progress(origin, status, now, isOverdue(origin)), ...received(origin, now)),
-      ],
-    ),
-    ...limited(
-      ["To", "Last heard", "Not yet acknowledged"],
-      subscribers.toSorted((a, b) => b.backlog_bytes - a.backlog_bytes),
-      (each) => [
-        each.island + (each.origin === status.island ? "" : ` (${each.origin}'s zones)`),
-        heard(each.last_heard),
-        each.backlog_bytes
-          ? `${metric(each.backlog_bytes, "B")} of history`
-          : text("faint", "nothing"),
-      ],
-    ),
-  );
-}
-
-/**
- * A heartbeat tells only of what was written before it, and newer ones may wait at a relay. The
- * estimate is from the rate seen since this page first saw the drain.
- */
-function progress(origin, status, now, overdue) {
-  const arriving = isArriving(origin, status);
-  const left = origin.transactions_behind;
-  if (!left) {
-    drains.delete(origin.origin);
-    if (origin.zones_behind) {
-      return `zones to copy: ${count(origin.zones_behind)}, ${metric(origin.staged_bytes, "B")} received`;
-    }
-    if (arriving) {
-      return text("warn", "arriving; how much is not announced yet");
-    }
-    return overdue
-      ? text("warn", "unknown until the next heartbeat")
-      : text("faint", "nothing as of that heartbeat");
-  }
-  if (overdue) {
-    drains.delete(origin.origin);
-    return text("warn", `at least ${count(left)} serials; what followed is not announced yet`);
-  }
-  if (left > (drains.get(origin.origin)?.size ?? 0)) {
-    drains.set(origin.origin, { time: now, size: left });
-  }
-  const first = drains.get(origin.origin);
-  const done = first.size - left;
-  const estimate = done ? `, about ${duration((((now - first.time) / 1000) * left) / done)}` : "";
-  return text("", `at least ${count(left)} serials${estimate}`, bar("good", done / first.size));
-}
-
-/** Counts the serials that have come since the last lull, whether or not any were announced. */
-function received(origin, now) {
-  const held = origin.transactions_held;
-  const zones = `${origin.epoch} ${origin.zones_whole}`;
-  let run = runs.get(origin.origin);
-  if (run?.zones !== zones || held < run.held) {
-    run = { zones, held, first: held, since: now, movedAt: 0 };
-  } else if (held > run.held) {
-    run = { ...run, held, movedAt: Date.now() };
-  } else if (Date.now() - run.movedAt > LULL_MS) {
-    run = { ...run, first: held, since: now };
-  }
-  runs.set(origin.origin, run);
-  return held > run.first
-    ? [
-        element(
-          "div",
-          "",
-          `serials received since ${instant(run.since)}: ${count(held - run.first)}`,
-        ),
-      ]
-    : [];
-}
-
-/**
- * After a cut, the heartbeat that announces a backlog can be behind that backlog. A hub's pieces
- * may be of any feed, so only the origin's own count.
- */
-function isArriving(origin, status) {
-  const from = status.post.destinations.find((each) => each.island === origin.origin);
-  const pieces = (from?.received_pieces ?? 0) + (from?.undelivered_pieces ?? 0);
-  const last = arrivals.get(origin.origin);
-  let at = 0;
-  if (last?.heartbeat === origin.last_heartbeat) {
-    at = pieces === last.pieces ? last.at : Date.now();
-  }
-  arrivals.set(origin.origin, { heartbeat: origin.last_heartbeat, pieces, at });
-  return Date.now() - at < ARRIVING_MS;
-}
-
 export function showNodes({ node, role, answering, cluster }) {
   const peers = cluster.peers.map((peer) => {
     const name = peer.member.name;
@@ -320,8 +232,3 @@ export function showNodes({ node, role, answering, cluster }) {
 }
 
 const disk = (node) => (node.disk_nearly_full ? text("bad", "nearly full") : "ok");
-
-function limited(headings, items, cells) {
-  const more = items.length > MAX_ROWS ? [note(`and ${count(items.length - MAX_ROWS)} more`)] : [];
-  return items.length ? [table(headings, items.slice(0, MAX_ROWS).map(cells)), ...more] : [];
-}

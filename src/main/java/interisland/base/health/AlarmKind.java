@@ -71,6 +71,9 @@ public enum AlarmKind {
           + " fails](../design/cluster.md#a-command-that-fails)",
       "If it lasts and all gateways say so, stop each and run `interisland skip`. Report it"),
   ENTRY_SKIPPED("The island gave up a command within the last day", "Keep the log, and report it"),
+  FEED_BEHIND(
+      "An origin is heard again after `link-silent` or `island-silent`, and its zones are not current yet",
+      "Wait for the backlog to arrive"),
   FEED_REJECTED(
       "A feed's message did not verify or apply, so the session starts again",
       "If it recurs, keep the log and report it"),

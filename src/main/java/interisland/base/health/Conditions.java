@@ -4,6 +4,7 @@ import interisland.base.health.Alarms.Alarm;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Alarms that one judge works out afresh each time it looks. One thread at a time may use it. */
 public final class Conditions {
@@ -21,10 +22,15 @@ public final class Conditions {
 
   /** Takes what one look has found, and clears the rest. */
   public void set(List<Alarm> found) {
+    set(found, _ -> false);
+  }
+
+  /** The same, where some alarms are raised at the first look. */
+  public void set(List<Alarm> found, Predicate<Alarm> atOnce) {
     Map<Key, Integer> next = new HashMap<>();
     for (Alarm alarm : found) {
       Key key = new Key(alarm.kind(), alarm.subject());
-      int times = Math.min(looks, seen.getOrDefault(key, 0) + 1);
+      int times = atOnce.test(alarm) ? looks : Math.min(looks, seen.getOrDefault(key, 0) + 1);
       next.put(key, times);
       if (times == looks) {
         alarms.raise(alarm);

@@ -23,6 +23,7 @@ public final class Stalls {
     final long progress;
     final long since;
     OptionalLong overdueFromNanos = OptionalLong.empty();
+    boolean excused;
 
     Watch(long progress, long since) {
       this.progress = progress;
@@ -64,6 +65,20 @@ public final class Stalls {
       watch.overdueFromNanos = due < now ? OptionalLong.of(nanos) : OptionalLong.empty();
     } else if (nanos - watch.overdueFromNanos.getAsLong() >= OVERDUE_REAL_NANOS) {
       alarms.raise(kind, subject, cause);
+    }
+  }
+
+  /**
+   * An outage has ended, so the exchange gets its round trips again. That happens only once before
+   * it makes progress, so that a link which comes and goes hides no stall.
+   */
+  public void excuse(String subject, long now) {
+    Watch watch = watches.get(subject);
+    if (watch != null && !watch.excused) {
+      done(subject);
+      Watch again = new Watch(watch.progress, now);
+      again.excused = true;
+      watches.put(subject, again);
     }
   }
 

@@ -5,10 +5,17 @@ import interisland.base.health.Stalls;
 import interisland.cluster.state.StateContext;
 import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
 final class StreamAlarms {
+  /** Longer than the pauses between heartbeats on a link that works. */
+  private static final long OUTAGE_MS = Duration.ofMinutes(15).toMillis();
+
+  private final Map<String, Long> heardAt = new HashMap<>();
   private final StateContext replica;
   private final Supplier<AckForecast> outlook;
   private final Stalls outgoing;
@@ -38,6 +45,10 @@ final class StreamAlarms {
         && !them.restoredSince) {
       raiseRolledBack(replica, them.island);
     }
+    if (hasReturned(them)) {
+      outgoing.excuse(them.island, replica.clock().now());
+      incoming.excuse(them.island, replica.clock().now());
+    }
     long settled = 0;
     long delivered = 0;
     boolean gap = false;
@@ -63,6 +74,15 @@ final class StreamAlarms {
         delivered,
         "its messages wait behind a fragment that has not come in three round trips. Check that"
             + " island's alarms, and the relays between");
+  }
+
+  /** Whether the island is heard again after a silence that the plan does not explain. */
+  private boolean hasReturned(PeerStreams them) {
+    Long before = heardAt.put(them.island, them.heardAt);
+    return before != null
+        && them.heardAt - before > OUTAGE_MS
+        && outlook.get().roundTrip(replica.island(), them.island, before).orElse(Long.MAX_VALUE)
+            < them.heardAt - OUTAGE_MS;
   }
 
   private void check(Stalls stalls, String island, boolean waits, long progress, String cause) {

@@ -14,6 +14,7 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.Pulse;
 import interisland.serve.http.Call;
+import interisland.zone.Zone;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +50,9 @@ public final class HealthWatch {
   private long answeredMs = startedMs;
   private long ledMs = startedMs;
 
-  /** The polling thread owns it. */
+  // The polling thread owns these.
+  private final Absences absences = new Absences();
+  private long judgedLinksMs = startedMs;
   private Health logged = new Health("", "", List.of());
 
   public HealthWatch(Gateway gateway) {
@@ -74,6 +77,7 @@ public final class HealthWatch {
     alarms.secondPassed();
     judgeLinks();
     Health health = health();
+    absences.note(health.alarms());
     for (Health.Finding found : health.alarms()) {
       if (!found.node().equals(node)
           && logged.alarms().stream().noneMatch(old -> old.key().equals(found.key()))) {
@@ -150,17 +154,34 @@ public final class HealthWatch {
   private void judgeLinks() {
     Island parts = gateway.island();
     if (gateway.cluster().role() != ReplicatedLog.Role.LEADER) {
-      links.set(List.of());
+      // A former leader's alarms stand until its successor has had time to judge.
+      if (realMs() - judgedLinksMs > SETTLE_MS) {
+        links.set(List.of());
+      }
       return;
     }
+    judgedLinksMs = realMs();
     Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
       List<Alarm> found = new ArrayList<>(judgeOthers(parts, reach));
+      found.addAll(judgeReturns(parts, found));
       found.addAll(judgeSignatures(parts, reach));
-      links.set(found);
+      links.set(found, absences::isContinuedBy);
     } catch (Refusal busy) {
       LOG.debug("the links were not judged", busy);
     }
+  }
+
+  private List<Alarm> judgeReturns(Island parts, List<Alarm> found) {
+    return absences.behind(
+        found,
+        () ->
+            Call.await(
+                    CompletableFuture.supplyAsync(parts.feeds()::status, parts.state().loop()),
+                    PATIENCE)
+                .origins(),
+        () -> gateway.fence().latest().zones().all().stream().filter(Zone::whole).map(Zone::info),
+        parts.state().clock().now());
   }
 
   private List<Alarm> judgeSignatures(Island parts, Reach reach) {

@@ -9,6 +9,7 @@ import interisland.serve.http.Metrics;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** What a gateway or a relay reports of its own links. */
 public final class LinkHealth {
@@ -21,7 +22,11 @@ public final class LinkHealth {
 
   /** A neighbour that has no contact left is the plan's trouble, and not the link's. */
   public static List<Alarm> silent(
-      String self, List<NeighbourStatus> neighbours, Custodians custodians, long now) {
+      String self,
+      List<NeighbourStatus> neighbours,
+      ToLongFunction<NeighbourStatus> heardAt,
+      Custodians custodians,
+      long now) {
     return neighbours.stream()
         .filter(link -> link.silent() && custodians.areJoined(self, link.neighbour(), now))
         .map(
@@ -30,7 +35,7 @@ public final class LinkHealth {
                     AlarmKind.LINK_SILENT,
                     link.neighbour(),
                     "%s has not answered during planned contacts%s. Check that it runs and has room on its disk, that the link carries UDP both ways, the routes of any agent between, and each side's [neighbours] and plan. Nothing is lost meanwhile"
-                        .formatted(link.neighbour(), lastHeard(link.heardAt()))))
+                        .formatted(link.neighbour(), lastHeard(heardAt.applyAsLong(link)))))
         .toList();
   }
 

@@ -52,7 +52,9 @@ final class Reach {
   /** The margin is how late a heartbeat may be. */
   List<Alarm> alarms(TransportStatus post, List<Pulse> pulses, long now, long marginMs) {
     List<Alarm> found =
-        new ArrayList<>(LinkHealth.silent(self, post.neighbours(), custodians, now));
+        new ArrayList<>(
+            LinkHealth.silent(
+                self, post.neighbours(), link -> post.heardAt(link.neighbour()), custodians, now));
     Set<String> judged = new HashSet<>();
     found.forEach(alarm -> judged.add(alarm.subject()));
     List<String> cutOff = others.stream().filter(island -> !isConnected(island, now)).toList();
@@ -87,7 +89,7 @@ final class Reach {
                   .filter(route -> route.arrivalMs() + marginMs < now)
               : Optional.empty();
       if (overdue.isPresent()) {
-        found.add(silent(pulse.origin(), heardAt, overdue.get()));
+        found.add(silent(pulse.origin(), post.heardAt(pulse.origin()), overdue.get()));
         judged.add(pulse.origin());
       }
     }

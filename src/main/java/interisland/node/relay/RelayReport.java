@@ -47,7 +47,12 @@ final class RelayReport implements RouteGroup {
     Plan plan = directory.topology().routes().plan();
     List<Alarms.Alarm> found =
         new ArrayList<>(
-            LinkHealth.silent(name, relay.link().status(), directory.topology().custodians(), now));
+            LinkHealth.silent(
+                name,
+                relay.link().status(),
+                NeighbourStatus::heardAt,
+                directory.topology().custodians(),
+                now));
     List<String> ended =
         plan.neighbours(name).stream()
             .filter(

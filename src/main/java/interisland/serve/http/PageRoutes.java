@@ -16,7 +16,14 @@ public final class PageRoutes implements RouteGroup {
   public void addTo(Router router) {
     router.get("/", call -> serve(call, "index.html"));
     for (String file :
-        List.of("style.css", "main.js", "format.js", "timeline.js", "panels.js", "lookup.js")) {
+        List.of(
+            "style.css",
+            "main.js",
+            "format.js",
+            "timeline.js",
+            "panels.js",
+            "backlog.js",
+            "lookup.js")) {
       router.get("/dashboard/" + file, call -> serve(call, file));
     }
   }

@@ -77,6 +77,26 @@ class TransportTest {
     assertThat(space.runUntil(() -> a.alarms.active().isEmpty(), HOUR)).isTrue();
   }
 
+  @Test
+  void thatAlarmEndsWithAnOutageAndComesBackForGoodIfNothingIsAcknowledged() {
+    Space space = pair(1, RATE, MINUTE);
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    b.write("a", Channel.BULK, 1, 100);
+    space.run(10 * MINUTE);
+    space.direction("a", "b").down = true;
+    a.write("b", Channel.BULK, 1, 100);
+    for (boolean first : List.of(true, false)) {
+      space.run(HOUR);
+      assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).contains("unacknowledged");
+      long read = a.read("b", Channel.BULK);
+      b.write("a", Channel.BULK, 1, 100);
+      assertThat(space.runUntil(() -> a.read("b", Channel.BULK) > read, HOUR)).isTrue();
+      space.run(MINUTE);
+      assertThat(a.alarms.active().isEmpty()).isEqualTo(first);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1000, 2", "5000, 1000, 20", "1000, 2000000, 4000", "1, 1000000000, 8000"})
   void keepsToTheRateAndFillsIt(double speed, long rate, int kilobytes) {

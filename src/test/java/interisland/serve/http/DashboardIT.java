@@ -10,6 +10,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -122,16 +124,10 @@ class DashboardIT {
     lab.command("lab", "skip", "--to", 864_000 + 30_000).ok();
     shows("tiles", "Next contact\nin 3 d 15 h", "earth in 3 d 15 h");
 
-    browser.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 360, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
+    narrowToAPhone();
     shows("timeline", "earth → orbiter");
     screenshot("phone");
-    assertThat(
-            browser.executeScript(
-                "return [...document.querySelectorAll('html, section')]"
-                    + ".filter(box => box.scrollWidth > box.clientWidth).length"))
-        .isEqualTo(0L);
+    nothingScrollsSideways();
     browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
 
     lab.command("lab", "kill", "tharsis-3").ok();
@@ -301,6 +297,104 @@ class DashboardIT {
     lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
     shows("backlog", "nothing as of that heartbeat");
     lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
+    postEdits();
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3600).ok();
+    shows("backlog", "unknown until the next heartbeat");
+    shows("tiles", "Silent");
+    shows("timeline", "planned, but silent");
+    screenshot("cut");
+
+    lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
+    eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
+    eventually(() -> assertThat(text("backlog")).containsPattern("UTC: ([12],)?[0-9]{1,3}(\\n|$)"));
+    shows("backlog", "nothing as of that heartbeat");
+    shows("backlog", "serials received since", ": 3,000");
+    assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
+  }
+
+  /** Has the page note the text of these parts, whenever any changes from now on. */
+  private void sample(String... ids) {
+    browser.executeScript(
+        """
+        const parts = arguments[0].map((id) => document.getElementById(id));
+        window.samples = [];
+        new MutationObserver(() => samples.push(parts.map((part) => part.innerText).join("|")))
+          .observe(document.body, { childList: true, subtree: true });
+        """,
+        List.of(ids));
+  }
+
+  private List<String> samples() {
+    return ((List<?>) browser.executeScript("return samples"))
+        .stream().map(String::valueOf).toList();
+  }
+
+  @Test
+  void thePageShowsTroubleFromTheFirstStaleZoneOfACutUntilItsDrainHasEnded() throws Exception {
+    lab.command("lab", "skip", "--to", 864_000).ok();
+    shows("health", "no alarm, but 1 zone is stale");
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
+    shows("health", "tharsis is healthy");
+    lab.command("lab", "link", "down", "earth", "orbiter").ok();
+    sample("health", "tiles", "zones");
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3 * 86_400 + 600).ok();
+    shows("zones", "stale");
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3 * 86_400 + 3600).ok();
+    shows("health", "island-silent");
+    shows("tiles", "Silent", "a contact is planned now");
+    postEdits();
+    lab.command("lab", "link", "up", "earth", "orbiter").ok();
+    shows("zones", "3001");
+    shows("health", "tharsis is healthy");
+
+    List<String> stale = samples().stream().filter(page -> page.contains("stale: ")).toList();
+    assertThat(stale)
+        .isNotEmpty()
+        .noneMatch(page -> page.contains("healthy") || page.contains("Open\n"));
+    assertThat(stale.stream().dropWhile(page -> !page.contains("island-silent")))
+        .isNotEmpty()
+        .noneMatch(page -> page.contains("no alarm"));
+  }
+
+  @Test
+  void theLookupBoxDatesWhatItShowsInMissionTime() {
+    lab.command("lab", "skip", "--to", 864_000).ok();
+    shows("zones", "stale");
+    Instant skipped = Instant.now().plus(Duration.ofDays(9));
+    for (String name : List.of("tharsis", "two..dots")) {
+      lookUp(name);
+      shows("answer", name, "as of ");
+      String time = text("answer").replaceFirst("(?s).*as of (\\S+) (\\S+) UTC.*", "$1T$2Z");
+      assertThat(Instant.parse(time)).isAfter(skipped);
+    }
+  }
+
+  @Test
+  void oddTicketsGetAPlainMessageAndLongNamesWrap() throws IOException {
+    browser.get(lab.endpoints().node("tharsis-1").http() + "#ticket=a%2Fb");
+    shows("answer", "This island has no such ticket.");
+
+    narrowToAPhone();
+    lookUp(("w".repeat(60) + ".").repeat(3) + "tharsis");
+    shows("answer", "from tharsis.");
+    nothingScrollsSideways();
+  }
+
+  private void narrowToAPhone() {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 1800, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  private void nothingScrollsSideways() {
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('html, section')]"
+                    + ".filter(box => box.scrollWidth > box.clientWidth).length"))
+        .isEqualTo(0L);
+  }
+
+  private void postEdits() throws IOException {
     Random random = new Random(1);
     String edits =
         IntStream.range(0, 3000)
@@ -314,18 +408,6 @@ class DashboardIT {
             .collect(Collectors.joining());
     Path file = Files.writeString(lab.lab().folder().resolve("edits.jsonl"), edits);
     lab.command("update", file, "--island=earth").ok();
-    lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3600).ok();
-    shows("backlog", "unknown until the next heartbeat");
-    shows("tiles", "Silent");
-    shows("timeline", "planned, but silent");
-    screenshot("cut");
-
-    lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
-    eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
-    eventually(() -> assertThat(text("backlog")).containsPattern("UTC: ([12],)?[0-9]{1,3}(\\n|$)"));
-    shows("backlog", "nothing as of that heartbeat");
-    shows("backlog", "serials received since", ": 3,000");
-    assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
   }
 
   private String text(String id) {

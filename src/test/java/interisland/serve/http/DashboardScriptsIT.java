@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -59,28 +61,39 @@ class DashboardScriptsIT {
 
   /**
    * Draws the panels of Mars, 20 minutes from Earth, whose link to the orbiter opens after a wait.
-   * Gives their text.
+   * Draws them again after a change of the status, and gives their text.
    */
   private static final String PANELS =
       """
-      const [source, waitMs, heartbeatAgeMs, behind] = arguments;
-      document.body.innerHTML = '<p id="tiles"><p id="backlog">';
+      const [source, waitMs, heartbeatAgeMs, behind, change] = arguments;
+      document.body.innerHTML = '<p id="health"><p id="tiles"><p id="backlog">';
       const now = Date.parse("2040-01-01T00:00:00Z");
       const link = (from, to, start_ms, delay_ms) => ({ from, to, next: { start_ms, delay_ms } });
       const plan = {
         now_ms: now,
-        links: [link("orbiter", "mars", 0, 10), link("earth", "orbiter", now + waitMs, 1200000)],
+        links: [
+          link("orbiter", "mars", 0, 10), link("earth", "orbiter", now + waitMs, 1200000),
+          link("mars", "orbiter", now + 600000, 10),
+        ],
         ways: [{ island: "earth", arrival_ms: now + waitMs + 1200000, wait_ms: waitMs }],
       };
-      const origin =
-        { origin: "earth", last_heartbeat: now - heartbeatAgeMs, transactions_behind: behind };
+      const origin = {
+        origin: "earth", last_heartbeat: now - heartbeatAgeMs, transactions_behind: behind,
+        transactions_held: 0, staged_bytes: 0,
+      };
       const status = {
+        health: "ok", summary: "mars is healthy",
         island: "mars", answering: true, time: new Date(now).toISOString(), alarms: [],
-        post: { destinations: [] }, feeds: { origins: [origin], subscribers: [] },
+        post: { destinations: [], neighbours: [] }, zones: [],
+        feeds: { origins: [origin], subscribers: [] },
       };
       const code = source.replace(/^import [^;]*;|^export /gm, "");
-      const [contact, showBacklog] = new Function(code + "; return [contact, showBacklog];")();
+      const [contact, showBacklog, showHealth] =
+        new Function(code + "; return [contact, showBacklog, showHealth];")();
       showBacklog(status, plan);
+      new Function("status", "origin", "now", change)(status, origin, now);
+      showBacklog(status, plan);
+      showHealth(status);
       return contact(status, plan) + document.body.textContent;
       """;
 
@@ -100,10 +113,16 @@ class DashboardScriptsIT {
 
   private static String panels(int waitMinutes, int heartbeatAgeMinutes, int behind)
       throws IOException {
-    String source = script("format.js") + script("timeline.js") + script("panels.js");
+    return panels(waitMinutes, heartbeatAgeMinutes, behind, "");
+  }
+
+  private static String panels(int waitMinutes, int heartbeatAgeMinutes, int behind, String change)
+      throws IOException {
+    String source =
+        script("format.js") + script("timeline.js") + script("backlog.js") + script("panels.js");
     return (String)
         browser.executeScript(
-            PANELS, source, waitMinutes * 60_000, heartbeatAgeMinutes * 60_000, behind);
+            PANELS, source, waitMinutes * 60_000, heartbeatAgeMinutes * 60_000, behind, change);
   }
 
   @Test
@@ -120,6 +139,51 @@ class DashboardScriptsIT {
   @Test
   void anOpenLinkToARelayDoesNotPassForAWayToEarth() throws IOException {
     assertThat(panels(9 * 24 * 60, 21, 0)).contains("Next contact,warn,in 9 d", "earth in 9 d");
+  }
+
+  @Test
+  void aStaleZoneWithNoAlarmYetIsNeitherHealthyNorOpen() throws IOException {
+    assertThat(panels(0, 3 * 24 * 60, 0, "status.zones = [{ origin: 'earth', stale: true }]"))
+        .contains("mars has no alarm, but 1 zone is stale", ",Waiting,")
+        .doesNotContain("healthy", "Open");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "island-silent, earth, 90, next contact in 1 h 30 min",
+    "island-silent, earth, 0, a contact is planned now",
+    "link-silent, orbiter, 90, next contact in 10 min"
+  })
+  void aSilentPartyIsShownWithItsNextContact(
+      String kind, String party, int waitMinutes, String words) throws IOException {
+    String alarm = "status.alarms = [{ kind: '%s', subject: '%s' }]".formatted(kind, party);
+    assertThat(panels(waitMinutes, 90, 0, alarm))
+        .contains("Silent", words)
+        .doesNotContain("mended");
+  }
+
+  @Test
+  void changesThatComeWithOldHeartbeatsAreArriving() throws IOException {
+    assertThat(panels(0, 22, 0, "origin.transactions_held = 3010; origin.last_heartbeat += 1000"))
+        .contains("arriving")
+        .doesNotContain("nothing");
+  }
+
+  @Test
+  void otherMessagesAreNot() throws IOException {
+    String reply = "status.post.destinations = [{ island: 'earth', received_pieces: 1 }]";
+    assertThat(panels(0, 21, 0, reply)).contains("nothing as of").doesNotContain("arriving");
+  }
+
+  @Test
+  void aSubscriberWasLastHeardWhenAnythingLastCameFromIt() throws IOException {
+    String times =
+        """
+        status.feeds.subscribers = [{ island: "earth", origin: "mars", last_heard: now - 9e6 }];
+        status.post.destinations = [{ island: "earth", heard_at: now - 600000 }];
+        status.post.neighbours = [{ neighbour: "earth", heard_at: now - 120000 }];
+        """;
+    assertThat(panels(0, 21, 0, times)).contains("earth2 min ago");
   }
 
   @BeforeAll
