@@ -5,6 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -289,6 +290,46 @@ class UnknownSitesTest {
     assertThat(alarms(restored)).doesNotContain("awaits-joins", "awaits-resume");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenFirstSiteIsNotDeniedBeforeANeighbourOrTheOperatorSpeaks(boolean operator) {
+    blueprint.island(sketch("hq", 3, "hq.")).island(sketch("depot", 1, "depot."));
+    link(blueprint, "hq", "depot");
+    world = new World(blueprint, 1).start();
+    forget("hq", "late.hq.");
+    world.site("hq").resume();
+
+    watch("hq", "www.late.hq.");
+    assertThat(status("hq", "www.hq.")).isEqualTo(Status.OK);
+    assertThat(alarms("hq")).contains("awaits-joins");
+
+    if (operator) {
+      order("hq", new DirectoryCommand.NoFirstSite());
+    } else {
+      reconnect();
+      watch("hq", "www.late.hq.");
+    }
+    assertThat(world.runUntil(() -> status("hq", "typo.hq.") == Status.NXDOMAIN, 10 * MINUTE))
+        .isTrue();
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(operator ? Status.NXDOMAIN : Status.MISS);
+    assertThat(alarms("hq")).doesNotContain("awaits-joins");
+  }
+
+  @Test
+  @KnownBug("KW18")
+  void aZoneThatMovedIsNotServedThoughTheFoldersAreLost() {
+    start("hq. yard.", "owner.fleet.");
+    Path backup = backUp("hq");
+    give(entry("hq", "hq."), entry("depot", "depot.", "yard."));
+    world.run(MINUTE);
+    world.space.cutOff("hq", true);
+    agreements = List.of();
+    var _ = world.site("hq").restore(backup, world.site("hq").machines(), 1000);
+    world.run(5 * SECOND);
+
+    assertThat(status("hq", "www.yard.")).as("KW18").isEqualTo(Status.MISS);
+  }
+
   @Test
   void aRestoredHeadquartersTakesNoAreaAway() {
     start("hq.", "owner.fleet.");
@@ -422,6 +463,19 @@ class UnknownSitesTest {
 
     assertThat(status("hq", "www.hq.")).isEqualTo(Status.OK);
     assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
+  void anOrderThatDoesNotWaitIsNotCalledSavedBesideOneThatIs() {
+    start("hq. yard.", "owner.fleet.");
+    forget("hq", "late.hq.");
+    var orders =
+        List.of(
+            new Resume(List.of(Name.of("hq.")), List.of(), false),
+            new Resume(List.of(Name.of("yard.")), List.of(), true));
+    orders.forEach(each -> order("hq", each));
+
+    assertThat(orders).map(island("hq").suffixes()::isDeferred).containsExactly(true, false);
   }
 
   @Test

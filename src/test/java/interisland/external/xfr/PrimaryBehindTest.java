@@ -4,10 +4,13 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +60,18 @@ class PrimaryBehindTest {
   }
 
   @Test
+  @KnownBug("KW32")
+  void aRewindToOtherRecordsGivesASecondaryAReasonToAsk() {
+    rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
+    rig.replica.entry(rig.upstream::compareWhole);
+    rig.notifyOf("earth.");
+    rig.rewind("earth.");
+
+    assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
+    assertThat(rig.serial()).as("KW32").isGreaterThan(10);
+  }
+
+  @Test
   void noPrimaryIsAskedUntilResume() {
     rig.replica.entry(rig.suffixes::pause);
     rig.dialer.requests.clear();
@@ -90,6 +105,24 @@ class PrimaryBehindTest {
     assertThat(rig.earth().info().withheld()).isTrue();
     publish(serial);
     assertThat(rig.earth().info().withheld()).isEqualTo(withheld);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 15", "false, 20"})
+  void aRestoredZoneWaitsForTheSerialInAReplacedFolder(boolean rewound, long serial) {
+    withholdAsARestoreDoes();
+    rig.order(new UpstreamCommand.HadFollowed(new TreeMap<>(Map.of(EARTH, 20))));
+    publish(15);
+    assertThat(rig.earth().info().withheld()).isTrue();
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    if (rewound) {
+      rig.rewind("earth.");
+    } else {
+      publish(20);
+    }
+    assertThat(rig.earth().info().withheld()).isFalse();
+    assertThat(rig.serial()).isEqualTo(serial);
   }
 
   @Test
