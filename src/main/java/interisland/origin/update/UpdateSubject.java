@@ -14,6 +14,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateCommand.Requests;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Claim;
+import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.journal.Draft;
@@ -34,6 +35,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final Receipts receipts;
   private final Headroom headroom;
   private final LastUpdates lastUpdates;
+  private Predicate<Name> hasSecondary = _ -> false;
 
   /** The predicate says which zones are copies from another server. It reads replicated state. */
   public UpdateSubject(StateContext replica, Ledger ledger, Predicate<Name> followsPrimary) {
@@ -48,8 +50,17 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     receipts = new Receipts(replica);
   }
 
+  /** Takes the test of which zones have a secondary. It reads replicated state. */
+  public void connect(Predicate<Name> zoneHasSecondary) {
+    hasSecondary = zoneHasSecondary;
+  }
+
   StateContext replica() {
     return replica;
+  }
+
+  NameRoom nameRoom() {
+    return ledger.nameRoom();
   }
 
   Headroom headroom() {
@@ -183,7 +194,10 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
 
   private OpenZone open(Draft draft, SerialLimits limits) {
     return new OpenZone(
-        draft, limits.of(draft.soa().owner(), Serials.of(draft.soa())), lastUpdates);
+        draft,
+        limits.of(draft.soa().owner(), Serials.of(draft.soa())),
+        lastUpdates,
+        hasSecondary.test(draft.soa().owner()));
   }
 
   private void checkUpdatable(Name apex) {

@@ -16,9 +16,10 @@ import interisland.zone.ZoneEditor;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneRules;
 import interisland.zone.Zones;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -140,17 +141,13 @@ public final class Overrides {
     return held == null ? List.of() : held.records().stream().map(each -> at(name, each)).toList();
   }
 
-  /** Every overriding record, sorted. */
-  public static List<Rr> all(Zones zones) {
+  /** Every overriding record, sorted. They are read a name at a time, as they may be a million. */
+  public static Stream<Rr> all(Zones zones) {
     Zone zone = zone(zones);
-    List<Rr> records = new ArrayList<>();
-    for (Name key : zone == null ? List.<Name>of() : zone.names()) {
-      Name name = name(key);
-      requireNonNull(requireNonNull(zone).verdict(key))
-          .records()
-          .forEach(each -> records.add(at(name, each)));
-    }
-    return records.stream().sorted().toList();
+    Iterable<Name> keys = zone == null ? List.of() : zone.names();
+    List<Name> names =
+        StreamSupport.stream(keys.spliterator(), false).map(Overrides::name).sorted().toList();
+    return names.stream().flatMap(name -> of(zones, name).stream());
   }
 
   /**
