@@ -78,9 +78,9 @@ final class Multicast {
     byte[] digest = text == null ? new byte[0] : correspondents.bodies.keep(body, heads.size());
     List<MulticastPacket.Addressee> streamFrames = new ArrayList<>();
     heads.forEach(
-        (to, head) -> {
+        (to, own) -> {
           PeerStreams them = correspondents.change(to);
-          them.on(channel).beginMessage(head, body);
+          byte[] head = MessageCheck.write(them, channel, own, body);
           StreamFrame.Body streamFrame;
           if (text == null) {
             streamFrame = mail.append(them, channel, join(head, body), true);

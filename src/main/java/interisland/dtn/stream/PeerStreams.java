@@ -36,6 +36,12 @@ final class PeerStreams {
 
     public @Nullable Tally taken;
 
+    /** The fragment from which our messages have a {@link MessageCheck}, if any does. */
+    public @Nullable Long checkedFrom;
+
+    /** Whether a message with one has been delivered, so that all later ones must have one. */
+    public boolean takesChecks;
+
     /** The sender's tally at a place that has yet to be delivered. */
     public Tally.@Nullable Reading expected;
 
@@ -53,11 +59,6 @@ final class PeerStreams {
      * The mean size of the unacknowledged fragments. It is not stored, and only paces the leader.
      */
     private double fragmentBytes;
-
-    /** Call it before the message's fragments are added. */
-    void beginMessage(byte[]... parts) {
-      written = Tally.add(written, next, parts);
-    }
 
     void addFragment(int bytes) {
       unacknowledged.add(next);
@@ -86,11 +87,7 @@ final class PeerStreams {
 
     /** Compares the receiver's tally with ours, if it has read all that we have written. */
     boolean wasReadAs(Tally.Reading theirs) {
-      if (written == null || theirs.fragments() != next) {
-        return true;
-      }
-      written = written.meet(theirs);
-      return written != null;
+      return written == null || theirs.fragments() != next || !written.contradicts(theirs);
     }
 
     /** Compares the sender's tally with ours, once delivery has reached it. */
@@ -100,11 +97,7 @@ final class PeerStreams {
         return true;
       }
       expected = null;
-      if (taken == null || theirs.fragments() < delivered) {
-        return true;
-      }
-      taken = taken.meet(theirs);
-      return taken != null;
+      return taken == null || theirs.fragments() < delivered || !taken.contradicts(theirs);
     }
 
     void forgetIncoming() {
@@ -137,6 +130,10 @@ final class PeerStreams {
   /** Whether its acknowledgements have {@link Tallies}, so that it reads ours too. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean tallies;
+
+  /** Whether we have sent it {@link Tallies}, since it was last found not to read them. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean sentTallies;
 
   /** Whether it has sent two versions of a stream. Nothing more is read until it starts over. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -197,7 +194,6 @@ final class PeerStreams {
 
   /** Takes what it says that it has written. */
   void expect(Tallies theirs) {
-    tallies = true;
     if (theirs.renewed() == incomingRenewed) {
       theirs
           .written()

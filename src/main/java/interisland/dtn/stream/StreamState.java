@@ -122,20 +122,19 @@ final class StreamState {
 
   void send(String to, Transport.Channel channel, byte[] message) {
     PeerStreams them = correspondents.change(to);
-    them.on(channel).beginMessage(message);
-    List<byte[]> fragments = cut(message, PIECE_BYTES);
+    List<byte[]> fragments = cut(MessageCheck.write(them, channel, message, new byte[0]), PIECE_BYTES);
     for (int i = 0; i < fragments.size(); i++) {
       post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1));
     }
   }
 
   /** Sends a head and a body that {@link SharedBodies} keeps, as if they were one message. */
-  void sendShare(String to, Transport.Channel channel, byte[] head, byte[] body, byte[] digest) {
+  void sendShare(String to, Transport.Channel channel, byte[] own, byte[] body, byte[] digest) {
     PeerStreams them = correspondents.change(to);
     PeerStreams.Streams streams = them.on(channel);
     long first = streams.next;
     boolean wasSettled = streams.unacknowledged.isEmpty();
-    streams.beginMessage(head, body);
+    byte[] head = MessageCheck.write(them, channel, own, body);
     correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
     beginWait(them, streams, wasSettled);
     if (hasKey(them)) {
@@ -221,6 +220,7 @@ final class StreamState {
       announceRestart(them);
     }
     them.owesAck = false;
+    them.sentTallies = true;
     post(them, ACK_PRIORITY, false, 0, StreamFrame.Ack.of(them));
   }
 
@@ -324,11 +324,17 @@ final class StreamState {
     if (streamFrame.epoch() < them.theirEpoch) {
       return;
     }
+    boolean hasTallies = streamFrame.body() instanceof StreamFrame.Ack ack && ack.tallies() != null;
+    if (hasTallies && !them.tallies && them.acks > 0) {
+      them.sentTallies = false; // it ran 0.5 until now, and passed over ours
+    }
     if (streamFrame.epoch() > them.theirEpoch && them.theirEpoch != 0) {
       correspondents.restart(them, true);
       replica.alarms().clear(AlarmKind.BAD_LETTER, them.island);
+      them.tallies = false; // it may have been restored to 0.5
     }
     them.heardEpoch(streamFrame.epoch());
+    them.tallies |= hasTallies;
 
     them.heardAt = replica.time();
     them.unansweredSince = 0;
@@ -429,6 +435,7 @@ final class StreamState {
   private void discharge(PeerStreams them, StreamFrame.Ack ack) {
     them.acks++;
     if (showsRollback(them, ack)) {
+      them.tallies = ack.tallies() != null;
       startOver(them);
       return;
     }
@@ -455,7 +462,7 @@ final class StreamState {
 
   /**
    * Whether the other island has had what we have not written, or we lack a fragment that we
-   * acknowledged.
+   * acknowledged, or it has gone back to 0.5 and taken checked messages, which that cannot read.
    */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
     Tallies theirs = ack.tallies();
@@ -466,9 +473,11 @@ final class StreamState {
     for (Transport.Channel channel : CHANNELS) {
       PeerStreams.Streams streams = them.on(channel);
       Ranges kept = Ranges.read(ack.channels().get(channel.code()));
+      long readable =
+          theirs == null && streams.checkedFrom != null ? streams.checkedFrom : streams.next;
       if (ack.settled().get(channel.code()) > streams.received.firstAbsent(0)
           || (ack.renewed() == them.outgoingRenewed
-              && !kept.within(streams.next, Ranges.LIMIT).isEmpty())) {
+              && !kept.within(readable, Ranges.LIMIT).isEmpty())) {
         return true;
       }
     }
@@ -503,16 +512,18 @@ final class StreamState {
 
   /** Delivers the message that ends before this fragment. Null stands for one that is too long. */
   private void hand(
-      PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] message) {
+      PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] sent) {
     PeerStreams.Streams streams = them.on(channel);
     streams.ends.remove(0, end);
-    streams.taken =
-        Tally.add(streams.taken, streams.delivered, message == null ? new byte[0] : message);
+    byte[] message = MessageCheck.read(them, channel, sent == null ? new byte[0] : sent);
+    if (message == null) {
+      them.foundToDiffer();
+    }
     streams.delivered = end;
     streams.awaited.removeIf(rest -> rest.number() < end);
     them.check(channel);
     if (!them.differs) {
-      read(them, channel, message);
+      read(them, channel, sent == null ? null : message);
       handPulses(them, channel);
     }
   }

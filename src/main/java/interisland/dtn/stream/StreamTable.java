@@ -101,8 +101,11 @@ final class StreamTable {
     return them.startedOverAt != 0 || replica.store().get(RAN_BEFORE) != null;
   }
 
+  /** One also tells of an upgrade from 0.5, so that the other island checks its next message. */
   boolean needsAck(PeerStreams them) {
-    return them.owesAck || them.ourEpoch != replica.epoch();
+    return them.owesAck
+        || them.ourEpoch != replica.epoch()
+        || (!them.sentTallies && them.channels.stream().anyMatch(each -> each.delivered > 0));
   }
 
   long unacknowledged(String island, Transport.Channel channel) {

@@ -11,10 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sum of a checksum of each message and its place
  * @param since the fragment at which that began. It is 0 unless the stream began in format 5
- * @param lead by how much our sum exceeds the other end's, once learnt, if they began apart
  */
-record Tally(
-    int sum, long since, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer lead) {
+record Tally(int sum, long since) {
   /** An end's tally once it had written or read so many fragments. */
   record Reading(long fragments, int sum, long since) {
     static Reading read(ByteReader in) {
@@ -31,23 +29,19 @@ record Tally(
   }
 
   /** Adds the message that begins at this fragment, and is these parts joined. */
-  static Tally add(@Nullable Tally before, long first, byte[]... parts) {
-    int term = Outgoing.checksum(parts) * (int) (2 * first + 1);
-    return before == null
-        ? new Tally(term, first, null)
-        : new Tally(before.sum + term, before.since, before.lead);
+  Tally plus(long first, byte[]... parts) {
+    return new Tally(sum + Outgoing.checksum(parts) * (int) (2 * first + 1), since);
   }
 
   Reading at(long fragments) {
     return new Reading(fragments, sum, since);
   }
 
-  /** This tally once it has met the other end's of the same place, or null if the ends differ. */
-  @Nullable Tally meet(Reading theirs) {
-    int found = sum - theirs.sum;
-    if (lead == null && since != theirs.since) {
-      return new Tally(sum, since, found);
-    }
-    return found == (lead == null ? 0 : lead) ? this : null;
+  /**
+   * Whether the other end's tally of the same place shows that the ends differ. Tallies that began
+   * apart show nothing, until a {@link MessageCheck} has given the receiver the sender's.
+   */
+  boolean contradicts(Reading theirs) {
+    return since == theirs.since && sum != theirs.sum;
   }
 }

@@ -133,8 +133,8 @@ class LinkVersionTest {
       streams.next = far + 1;
       streams.delivered = far + 1;
       streams.unacknowledged.add(far);
-      streams.written = Tally.add(null, far, new byte[1]);
-      streams.taken = Tally.add(null, 0, new byte[2]);
+      streams.written = new Tally(-1, far);
+      streams.taken = new Tally(-1, 0);
       for (long gap = 1; gap < 200; gap++) {
         streams.received.add(far + 2 * gap);
       }

@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An island goes back in time, and has used its fragment numbers again before anyone can tell. */
 class TallyTest {
@@ -90,7 +92,6 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("rollback-before-first-comparison")
   void andIfTheyBeganApart() {
     PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
     sender.on(Channel.REPLY).written = null;
@@ -98,7 +99,7 @@ class TallyTest {
 
     forgetOneAndSendAnother();
     space.run(2 * MINUTE);
-    assertThat(a.restarts("b")).as("rollback-before-first-comparison").isOne();
+    assertRestarted();
   }
 
   @Test
@@ -112,7 +113,6 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("joined-message-is-read")
   void norIfTheFragmentThatDiffersIsLostToo() {
     sendHalfAndGoBack();
     sendWithout(2, 1);
@@ -120,8 +120,63 @@ class TallyTest {
 
     assertRestarted();
     assertThat(read)
-        .as("joined-message-is-read")
         .allMatch(message -> message[0] == message[message.length - 1]);
+  }
+
+  /** No fragment arrives twice, so only the messages' checks can tell. */
+  @ParameterizedTest
+  @CsvSource({"2000, 2, 2000", "10, 2, 2000", "3000, 2, 2000"})
+  void norIsAnyOtherMixtureOfTheBranches(int firstSize, long lost, int secondSize) {
+    byte[] before = snapshot();
+    sendWithout(1, lost, firstSize);
+    goBackTo(before);
+    sendWithout(2, 1, secondSize);
+    space.run(2 * MINUTE);
+
+    assertThat(read).noneMatch(message -> message[message.length - 1] == 2);
+    assertRestarted();
+  }
+
+  @Test
+  void aMessageIsNotReadAfterOneOfTheOtherBranch() {
+    forgetOneAndSendAnother();
+    send(a, 3, 10);
+    space.run(2 * MINUTE);
+
+    assertThat(read).noneMatch(message -> message[0] == 3);
+    assertRestarted();
+  }
+
+  @Test
+  @KnownBug("joined-before-first-acknowledgement")
+  void norIsOneJoinedThatWasWrittenBeforeTheReceiversVersionWasKnown() {
+    PeerStreams unaware = Cbor.decode(snapshot(), PeerStreams.class);
+    unaware.tallies = false;
+    goBackTo(Cbor.encode(unaware));
+    sendWithout(1, 2, 2000);
+    goBackTo(Cbor.encode(unaware));
+    sendWithout(2, 1, 2000);
+    space.run(2 * MINUTE);
+
+    assertRestarted();
+    assertThat(read)
+        .as("joined-before-first-acknowledgement")
+        .allMatch(message -> message[0] == message[message.length - 1]);
+  }
+
+  @Test
+  void anIdleIslandThatIsUpgradedAfterTheOtherChecksItsFirstMessage() {
+    PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
+    old.on(Channel.REPLY).written = null;
+    old.on(Channel.REPLY).taken = null;
+    old.tallies = false;
+    old.sentTallies = false;
+    goBackTo(Cbor.encode(old));
+    space.run(2 * MINUTE);
+
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertRestarted();
   }
 
   @Test
@@ -145,9 +200,13 @@ class TallyTest {
     goBackTo(before);
   }
 
-  /** Sends a message of two fragments, one of which never leaves. */
+  /** Sends a message of several fragments, one of which never leaves. */
   private void sendWithout(int fill, long fragment) {
-    a.transport().send("b", Channel.REPLY, filled(fill, 2 * StreamState.PIECE_BYTES));
+    sendWithout(fill, fragment, 2 * StreamState.PIECE_BYTES);
+  }
+
+  private void sendWithout(int fill, long fragment, int size) {
+    a.transport().send("b", Channel.REPLY, filled(fill, size));
     a.gateways.getFirst().store.delete(StreamTable.outboxKey("b", Channel.REPLY, fragment));
     space.run(SECOND);
   }
