@@ -26,6 +26,8 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** A site whose link may carry 16 kB a day each way. {@link Caps} checks every datagram. */
@@ -123,12 +125,12 @@ class CappedLinkTest {
     assertThat(alarms()).isEmpty();
   }
 
-  @Test
-  @KnownBug("relays-cap-keeps-nothing-for-misses")
-  void theShareForMissesIsKeptBehindARelayToo() {
-    spendARelaysCap();
+  @ParameterizedTest
+  @ValueSource(longs = {400, 22 * MINUTE})
+  void theShareForMissesIsKeptBehindARelayToo(long delayMs) {
+    spendARelaysCap(delayMs);
     var _ = ticket(1);
-    run(10 * MINUTE);
+    run(Math.max(10 * MINUTE, 3 * delayMs));
     Answer.Status soon = lookUp(host(1), Type.A);
 
     for (int day = 0; lookUp(host(1), Type.A) != Answer.Status.OK; day++) {
@@ -136,7 +138,7 @@ class CappedLinkTest {
       world.skip(DAY + HOUR);
       run(10 * MINUTE);
     }
-    assertThat(soon).as("relays-cap-keeps-nothing-for-misses").isEqualTo(Answer.Status.OK);
+    assertThat(soon).isEqualTo(Answer.Status.OK);
   }
 
   @Test
@@ -159,7 +161,6 @@ class CappedLinkTest {
   }
 
   @Test
-  @KnownBug("routes-ignore-a-cap")
   void changesThatACapHoldsBackTakeASlowerWayThatHasNone() {
     Blueprint blueprint =
         direct()
@@ -174,18 +175,37 @@ class CappedLinkTest {
 
     run(4 * DAY);
     assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
-    assertThat(soon).as("routes-ignore-a-cap").isEqualTo(Answer.Status.OK);
+    assertThat(soon).isEqualTo(Answer.Status.OK);
   }
 
-  private void spendARelaysCap() {
+  @Test
+  void soDoThoseThatARelaysCapHoldsBack() {
     Blueprint blueprint =
-        islands()
-            .relay("buoy")
-            .link("shore", "buoy", Hours.ALWAYS, 64_000, 400, Noise.NONE)
-            .link("buoy", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
-            .capped(CAP);
+        behindARelay(400)
+            .relay("far")
+            .link("shore", "far", Hours.ALWAYS, 64_000, 2000, Noise.NONE)
+            .link("far", "ship", Hours.ALWAYS, 64_000, 2000, Noise.NONE);
     world = new World(blueprint, 1).start();
-    miss(0);
+    run(HOUR);
+    addMoreThanADayCarries();
+    run(2 * HOUR);
+
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+  }
+
+  private static Blueprint behindARelay(long delayMs) {
+    return islands()
+        .relay("buoy")
+        .link("shore", "buoy", Hours.ALWAYS, 64_000, delayMs, Noise.NONE)
+        .link("buoy", "ship", Hours.ALWAYS, 64_000, 400, Noise.NONE)
+        .capped(CAP);
+  }
+
+  private void spendARelaysCap(long delayMs) {
+    world = new World(behindARelay(delayMs), 1).start();
+    var _ = ticket(0);
+    run(Math.max(2 * MINUTE, 3 * delayMs));
+    assertThat(lookUp(host(0), Type.A)).isEqualTo(Answer.Status.OK);
     run(DAY + HOUR);
     changeTheHeldNameEachMinute();
   }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,9 @@ final class Convergence {
     long usual = usualMs(world);
     long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
-    for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
+    for (Violation owed;
+        (owed = owed(each -> owed(each).or(() -> alarm(each)))) != null;
+        world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw new Violation(owed, busiest.get());
       }
@@ -62,11 +65,25 @@ final class Convergence {
     }
   }
 
+  /**
+   * Gives all that is owed so much time, and returns what is left, if anything. Alarms do not
+   * count, as a cap that binds rightly raises some.
+   */
+  Optional<Violation> owedUnderCaps(long forMs) {
+    long end = world.millis() + forMs;
+    for (Violation owed; (owed = owed(this::owed)) != null; world.run(POLL_MS)) {
+      if (world.millis() > end) {
+        return Optional.of(owed);
+      }
+    }
+    return Optional.empty();
+  }
+
   static long usualMs(World world) {
     return Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
   }
 
-  private @Nullable Violation owed() {
+  private @Nullable Violation owed(Function<Machine, Optional<Violation>> atMachine) {
     for (Site site : world.sites()) {
       for (Machine machine : site.voters()) {
         if (!machine.serves()) {
@@ -92,7 +109,7 @@ final class Convergence {
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
-        .map(this::owed)
+        .map(atMachine)
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
@@ -157,6 +174,10 @@ final class Convergence {
               Invariant.P6_TICKET_ANSWERED_ONCE,
               machine + " has no answer left to " + reopened.get()));
     }
+    return Optional.empty();
+  }
+
+  private static Optional<Violation> alarm(Machine machine) {
     return machine.alarms().active().stream()
         .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()

@@ -3,7 +3,6 @@ package interisland.simulation;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
@@ -225,7 +224,6 @@ class LostStateTest {
   }
 
   @Test
-  @KnownBug("wiped-relay-behind-an-agent")
   void soDoesOneThatAllReachThroughAgents() {
     world =
         new World(
@@ -242,11 +240,10 @@ class LostStateTest {
             .start();
     wipeRelayAfterLargePlan();
 
-    assertArrivesAtTheLinksRate("wiped-relay-behind-an-agent");
+    assertArrivesAtTheLinksRate();
   }
 
   @Test
-  @KnownBug("relay-wiped-before-its-report")
   void aRelayThatIsWipedAgainBeforeItHasReportedGetsThePlanAtTheLinksRate() {
     world = found(1);
     wipeRelayAfterLargePlan();
@@ -257,7 +254,7 @@ class LostStateTest {
 
     wipeRelay();
 
-    assertArrivesAtTheLinksRate("relay-wiped-before-its-report");
+    assertArrivesAtTheLinksRate();
   }
 
   /** It answers an invitation, but its own order leaves it no contact in which to report. */
@@ -317,10 +314,10 @@ class LostStateTest {
     wipeRelay();
   }
 
-  private void assertArrivesAtTheLinksRate(String bug) {
+  private void assertArrivesAtTheLinksRate() {
     long began = world.now();
     assertThat(world.runUntil(this::hasArrived, 640_000)).isTrue();
-    assertThat(world.now() - began).as(bug).isLessThanOrEqualTo(40_000);
+    assertThat(world.now() - began).isLessThanOrEqualTo(40_000);
   }
 
   private long sentToRelay() {

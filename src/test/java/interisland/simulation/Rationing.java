@@ -3,17 +3,20 @@ package interisland.simulation;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.plan.Contact;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * Ends a seed whose daily caps bind. Clients go on for some days, and then a new plan lifts the
- * caps. That plan must itself cross the capped links.
+ * Ends a seed whose daily caps bind. Clients go on for some days, and all must converge under the
+ * caps. Then a new plan lifts the caps. That plan must itself cross the capped links.
  */
 final class Rationing {
   /** A cap counts any 24 hours, by whole hours. */
   private static final long DAY_MS = World.DAY + World.HOUR;
 
   private static final int LOADED_DAYS = 2;
+  private static final int DAYS_TO_CONVERGE = 30;
+  private static final long PLAYED_OF_A_DAY_MS = 30_000;
   private static final int DAYS_FOR_THE_PLAN = 10;
 
   private final Trial trial;
@@ -34,6 +37,7 @@ final class Rationing {
         () -> home.voters().stream().allMatch(Machine::serves), Convergence.usualMs(world))) {
       throw new Violation(Invariant.PROGRESS, home.name() + " does not serve");
     }
+    converge();
     trial.referee.note("the caps are lifted");
     for (Site site : world.sites()) {
       liftWhen(
@@ -51,6 +55,20 @@ final class Rationing {
       if (day == DAYS_FOR_THE_PLAN) {
         throw new Violation(Invariant.PROGRESS, "a new plan never crosses the capped links");
       }
+      world.skip(DAY_MS);
+    }
+  }
+
+  private void converge() {
+    Convergence convergence = new Convergence(trial);
+    int day = 0;
+    for (Optional<Violation> owed;
+        (owed = convergence.owedUnderCaps(PLAYED_OF_A_DAY_MS)).isPresent();
+        day++) {
+      if (day == DAYS_TO_CONVERGE) {
+        throw new Violation(owed.get(), "the caps are still on");
+      }
+      trial.referee.note("a day passes, as " + owed.get().getMessage());
       world.skip(DAY_MS);
     }
   }

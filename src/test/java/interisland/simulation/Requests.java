@@ -48,6 +48,7 @@ final class Requests {
   private static final int RENEWED = 0x10;
   private static final int TIMED = 0x20;
   private static final int PULSE = 0x40;
+  private static final int CHECKED = 0x7f;
 
   /**
    * Set once held names may have been dropped. Until then, none that is held is asked for again.
@@ -71,6 +72,7 @@ final class Requests {
   private final Map<Stream, NavigableMap<Long, byte[]>> pieces = new HashMap<>();
   private final Map<Stream, Long> nextPiece = new HashMap<>();
   private final Map<Stream, ByteWriter> messages = new HashMap<>();
+  private final Set<Stream> checked = new HashSet<>();
   private final Set<Asked> asked = new HashSet<>();
   private final Map<Answered, Integer> unusedReplies = new HashMap<>();
 
@@ -172,17 +174,18 @@ final class Requests {
     var known = requireNonNull(pieces.get(stream));
     for (byte[] piece; (piece = known.get(nextPiece.getOrDefault(stream, 0L))) != null; ) {
       nextPiece.merge(stream, 1L, Long::sum);
-      ByteWriter message =
+      ByteWriter sent =
           messages
               .computeIfAbsent(stream, _ -> new ByteWriter())
               .raw(Arrays.copyOfRange(piece, 1, piece.length));
       if (piece[0] == LAST_PIECE) {
         messages.remove(stream);
+        byte[] message = withoutCheck(stream, sent.toBytes());
         if (stream.channel == REQUEST
-            || (stream.channel == BULK && !AnsweredNames.isLate(message.toBytes()))) {
-          readMessage(stream, theirEpoch, message.toBytes());
+            || (stream.channel == BULK && !AnsweredNames.isLate(message))) {
+          readMessage(stream, theirEpoch, message);
         } else {
-          for (Name name : AnsweredNames.in(message.toBytes(), stream.channel == BULK)) {
+          for (Name name : AnsweredNames.in(message, stream.channel == BULK)) {
             unusedReplies.merge(
                 new Answered(stream.to, theirEpoch, stream.from, stream.epoch, name),
                 1,
@@ -191,6 +194,19 @@ final class Requests {
         }
       }
     }
+  }
+
+  private byte[] withoutCheck(Stream stream, byte[] sent) {
+    ByteReader in = new ByteReader(sent);
+    if (in.u8() != CHECKED) {
+      return sent;
+    }
+    if (checked.add(stream)) {
+      in.raw(3 + Integer.BYTES);
+      in.varint();
+    }
+    in.u32();
+    return in.raw(in.remaining());
   }
 
   private void readMessage(Stream stream, long theirEpoch, byte[] message) {

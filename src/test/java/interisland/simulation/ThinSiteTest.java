@@ -5,7 +5,6 @@ import static interisland.simulation.WorldTest.first;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.node.config.Scenario.Noise;
 import interisland.origin.update.Transaction;
@@ -55,9 +54,7 @@ class ThinSiteTest {
     assertThat(world.now() - back).isLessThan((rate > 2400 ? 30 : 60) * SECOND);
   }
 
-  /** Replies leave every second packet to the changes behind them, but requests leave none. */
   @Test
-  @KnownBug("requests-starve-a-thin-site")
   void itGetsAChangeWhileOtherSitesFillItsLinkWithRequests() {
     Fleet fleet = new Fleet(5, 10, 1);
     Site thin = fleet.sites.getLast();
@@ -77,7 +74,7 @@ class ThinSiteTest {
     boolean withinAMinute = fleet.isCurrent(thin);
 
     assertThat(fleet.world.runUntil(() -> fleet.isCurrent(thin), World.HOUR)).isTrue();
-    assertThat(withinAMinute).as("requests-starve-a-thin-site").isTrue();
+    assertThat(withinAMinute).isTrue();
   }
 
   private void edit() {

@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.MissionClock;
+import interisland.federation.plan.Hop;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
@@ -82,8 +83,11 @@ final class Backlog {
 
   private final Map<List<String>, Choice> choices = new HashMap<>();
 
-  /** By destination and previous custodian, as the choices are, once bulk has waited there. */
-  private final Map<List<String>, Overflow> overflows = new HashMap<>();
+  /** By {@link #flowOf flow}, once something has waited in it. */
+  private final Map<CustodyQueue, Overflow> overflows = new HashMap<>();
+
+  /** Keyed as the choices are: the quickest way with no cap, while a cap holds something back. */
+  private final Map<List<String>, Optional<Route>> uncapped = new HashMap<>();
 
   private final Set<String> silent = new HashSet<>();
 
@@ -102,11 +106,13 @@ final class Backlog {
   private final Map<CustodyQueue, Long> hurriedBelow = new HashMap<>();
 
   private final Outages outages;
+  private final Rations rations;
   private Set<Leg> failed = Set.of();
   private @Nullable List<String> silentInOrder;
   private Topology topology;
 
-  Backlog(Topology topology, MissionClock clock, Outages outages) {
+  Backlog(Topology topology, MissionClock clock, Outages outages, Rations rations) {
+    this.rations = rations;
     this.outages = outages;
     this.topology = topology;
     this.clock = clock;
@@ -212,17 +218,48 @@ final class Backlog {
 
   /** A packet that was taken has left. */
   synchronized void sent(CustodyQueue lane, int bytes, long now) {
-    if (lane.priority() >= Packet.BULK_PRIORITY && !lane.shared()) {
-      Overflow overflow = overflows.get(List.of(lane.destination(), lane.previous()));
+    if (lane.priority() == Packet.REPLY_PRIORITY && lane.previous().equals(topology.self())) {
+      countAgainstCapBeyond(lane.destination(), bytes + BundleFraming.OVERHEAD_BYTES, now);
+    }
+    if (lane.priority() >= Packet.REPLY_PRIORITY && !lane.shared()) {
+      Overflow overflow = overflows.get(flowOf(lane));
       if (overflow != null) {
-        overflow.sent(bytes, bulkBytes(lane.destination(), lane.previous()) > 0, now);
+        overflow.sent(bytes, flowBytes(lane) > 0, now);
       }
     }
   }
 
+  private void countAgainstCapBeyond(String destination, int bytes, long now) {
+    List<Hop> hops =
+        choice(destination, topology.self(), now).route.map(Route::hops).orElse(List.of());
+    for (int i = 1; i < hops.size(); i++) {
+      if (cap(hops.get(i)) > 0) {
+        long wordMs = 2 * (hops.get(i - 1).arrivalMs() - hops.getFirst().departureMs());
+        rations.replied(destination, bytes, cap(hops.get(i)), wordMs, now);
+        return;
+      }
+    }
+  }
+
+  /** 0 if it has none. */
+  private long cap(Hop hop) {
+    return topology
+        .routes()
+        .plan()
+        .currentOrNext(hop.from(), hop.to(), hop.departureMs())
+        .map(Window::maxBytesPerDay)
+        .orElse(0L);
+  }
+
   /** How much later than by the quickest way the bulk that we have just sent there may arrive. */
   synchronized long lateMs(String destination) {
-    Overflow overflow = overflows.get(List.of(destination, topology.self()));
+    List<String> key = List.of(destination, topology.self());
+    Route round = uncapped.getOrDefault(key, Optional.empty()).orElse(null);
+    if (round != null) {
+      return round.arrivalMs() - round.departureMs();
+    }
+    Overflow overflow =
+        overflows.get(new CustodyQueue(Packet.BULK_PRIORITY, destination, topology.self()));
     long lately = clock.now() - clock.during(LATELY_REAL_MS);
     return overflow == null || overflow.usedSince(lately).isEmpty() ? 0 : overflow.lateMs();
   }
@@ -235,9 +272,10 @@ final class Backlog {
     long now = clock.now();
     String self = topology.self();
     Routes routes = topology.routes();
-    Optional<Route> wider =
-        Optional.ofNullable(overflows.get(List.of(destination, self)))
-            .flatMap(overflow -> overflow.usedSince(now - 2 * forMs));
+    List<Route> wider =
+        overflowsOf(destination, self)
+            .flatMap(overflow -> overflow.usedSince(now - 2 * forMs).stream())
+            .toList();
     List<Leg> oneWay =
         Stream.concat(choice(destination, self, now).route.stream(), wider.stream())
             .flatMap(route -> route.legs().stream())
@@ -469,9 +507,16 @@ final class Backlog {
     if (way == null) {
       return 0;
     }
+    // Multicast packets do not go round a cap.
+    String usual =
+        rations.isEmpty()
+            ? way.custodian
+            : custodian(destination)
+                .filter(each -> isCapped(each, destination))
+                .orElse(way.custodian);
     long multicastPackets = 0;
     for (int before = 0; before <= priority; before++) {
-      CustodyQueue lane = CustodyQueue.shared(before, way.custodian, topology.self());
+      CustodyQueue lane = CustodyQueue.shared(before, usual, topology.self());
       multicastPackets += count(lane) + astray.getOrDefault(lane, new Ranges()).size();
     }
     return Math.max(
@@ -490,8 +535,17 @@ final class Backlog {
 
   /** The next custodian of our replies for a destination. */
   synchronized Optional<String> custodian(String destination) {
-    return way(new CustodyQueue(Packet.REPLY_PRIORITY, destination, topology.self()), clock.now())
+    return custodian(destination, Packet.REPLY_PRIORITY);
+  }
+
+  synchronized Optional<String> custodian(String destination, int priority) {
+    return way(new CustodyQueue(priority, destination, topology.self()), clock.now())
         .map(Way::custodian);
+  }
+
+  /** Whether a cap binds on the way by this custodian, here or further on. */
+  boolean isCapped(String custodian, String destination) {
+    return rations.binds(custodian) || rations.beyondUntil(custodian, destination) > clock.now();
   }
 
   /** A change that could only wait is better written later, from what is current then. */
@@ -510,20 +564,59 @@ final class Backlog {
     return room;
   }
 
+  /** What a cap holds back takes an open way with none, if that delivers before the cap eases. */
   private Optional<Way> way(CustodyQueue lane, long now) {
+    Optional<Way> usual = wayIgnoringCaps(lane, now);
+    if (rations.isEmpty()
+        || usual.isEmpty()
+        || isOwnLeaf(lane.destination())
+        || !mayDetour(lane.destination(), lane.previous())) {
+      return usual;
+    }
+    long heldUntil = rations.holdsUntil(usual.get().custodian, lane, isHurried(lane));
+    return heldUntil <= now
+        ? usual
+        : uncapped
+            .computeIfAbsent(
+                List.of(lane.destination(), lane.previous()), _ -> routeWithNoCap(lane, now))
+            .filter(route -> route.arrivalMs() < heldUntil)
+            .flatMap(this::start)
+            .filter(round -> round.window.isOpen(now))
+            .or(() -> usual);
+  }
+
+  private Optional<Route> routeWithNoCap(CustodyQueue lane, long now) {
+    Routes routes = topology.routes();
+    Predicate<Hop> unfit = hop -> closedTo(lane.previous()).test(hop.leg()) || cap(hop) > 0;
+    Set<Leg> barred = new HashSet<>();
+    Optional<Route> route = routes.route(topology.self(), lane.destination(), now);
+    while (route.isPresent()
+        && barred.addAll(route.get().hops().stream().filter(unfit).map(Hop::leg).toList())) {
+      route = routes.routeWithout(topology.self(), lane.destination(), now, barred);
+    }
+    return route;
+  }
+
+  private Optional<Way> wayIgnoringCaps(CustodyQueue lane, long now) {
     Choice choice = choice(lane.destination(), lane.previous(), now);
-    if (lane.priority() < Packet.BULK_PRIORITY
+    if (lane.priority() < Packet.REPLY_PRIORITY
         || choice.route.isEmpty()
         || !mayDetour(lane.destination(), lane.previous())) {
       return choice.way;
     }
-    long bytes = bulkBytes(lane.destination(), lane.previous());
-    List<String> key = List.of(lane.destination(), lane.previous());
+    long bytes = flowBytes(lane);
+    CustodyQueue key = flowOf(lane);
     if (bytes > 0 && !overflows.containsKey(key)) {
+      // A host may wait for the next reply, which would be queued about this long anyway.
+      long mostLateMs = key.priority() == Packet.REPLY_PRIORITY ? AHEAD_MS : Long.MAX_VALUE;
       overflows.put(
           key,
           new Overflow(
-              topology.routes(), choice.route.get(), closedTo(lane.previous()), choice.madeAt));
+              topology.routes(),
+              choice.route.get(),
+              closedTo(lane.previous()),
+              mostLateMs,
+              choice.madeAt));
     }
     return Optional.ofNullable(overflows.get(key))
         .flatMap(overflow -> overflow.route(bytes, now))
@@ -532,10 +625,25 @@ final class Backlog {
         .or(() -> choice.way);
   }
 
-  private long bulkBytes(String destination, String previous) {
+  /** The first of the lanes that overflow together with this one: all bulk, or the replies. */
+  private static CustodyQueue flowOf(CustodyQueue lane) {
+    return new CustodyQueue(
+        Math.min(lane.priority(), Packet.BULK_PRIORITY), lane.destination(), lane.previous());
+  }
+
+  private Stream<Overflow> overflowsOf(String destination, String previous) {
+    return Stream.of(Packet.REPLY_PRIORITY, Packet.BULK_PRIORITY)
+        .flatMap(
+            priority ->
+                Stream.ofNullable(
+                    overflows.get(new CustodyQueue(priority, destination, previous))));
+  }
+
+  private long flowBytes(CustodyQueue lane) {
+    int last = lane.priority() < Packet.BULK_PRIORITY ? lane.priority() : Packet.LOWEST_PRIORITY;
     long packets = 0;
-    for (int priority = Packet.BULK_PRIORITY; priority <= Packet.LOWEST_PRIORITY; priority++) {
-      packets += count(new CustodyQueue(priority, destination, previous));
+    for (int priority = flowOf(lane).priority(); priority <= last; priority++) {
+      packets += count(new CustodyQueue(priority, lane.destination(), lane.previous()));
     }
     return packets * Packet.MAX_BYTES;
   }
@@ -554,10 +662,13 @@ final class Backlog {
     if (choice == null || now >= choice.until || now < choice.madeAt) {
       choice = choose(destination, previous, now);
       choices.put(key, choice);
-      Overflow overflow = overflows.get(key);
-      if (overflow != null && choice.route.isPresent()) {
-        overflow.renew(topology.routes(), choice.route.get(), closedTo(previous), now);
-      }
+      uncapped.remove(key);
+      choice.route.ifPresent(
+          quickest ->
+              overflowsOf(destination, previous)
+                  .forEach(
+                      overflow ->
+                          overflow.renew(topology.routes(), quickest, closedTo(previous), now)));
     }
     return choice;
   }

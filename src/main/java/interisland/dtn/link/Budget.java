@@ -64,9 +64,26 @@ final class Budget {
     if (left < neededBytes) {
       return Leave.NOTHING;
     }
-    return left - LARGEST_FRAME_BYTES < window.maxBytesPerDay() / KEPT_ONE_IN
-        ? Leave.URGENT
-        : Leave.ALL;
+    return isKept(left, window) ? Leave.URGENT : Leave.ALL;
+  }
+
+  /**
+   * When all may leave again, if nothing more does meanwhile. That may be now.
+   *
+   * @param queued so many replies wait, and will leave first
+   */
+  long easesAt(Window window, long queued, long now) {
+    Spending spent = spending(window, now).plus(queued * USUAL_FRAME_BYTES, now);
+    long at = now;
+    while (spent.inLastDay(at) > 0
+        && isKept(window.maxBytesPerDay() - spent.inLastDay(at), window)) {
+      at += Spending.HOUR_MS - at % Spending.HOUR_MS;
+    }
+    return at;
+  }
+
+  private static boolean isKept(long left, Window window) {
+    return left - LARGEST_FRAME_BYTES < window.maxBytesPerDay() / KEPT_ONE_IN;
   }
 
   /** Counts a datagram as sent, unless it must not leave. */
@@ -80,6 +97,11 @@ final class Budget {
     neededBytes =
         next.inLastDay(now) > window.maxBytesPerDay() ? LARGEST_FRAME_BYTES : USUAL_FRAME_BYTES;
     return fits;
+  }
+
+  /** Counts bytes that have left unasked. */
+  void count(Window window, int bytes, long now) {
+    spending = spending(window, now).plus(bytes, now);
   }
 
   boolean spendOnKeepalive(Window window, long now) {

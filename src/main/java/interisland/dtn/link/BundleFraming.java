@@ -12,9 +12,11 @@ import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -66,6 +68,12 @@ final class BundleFraming {
   private final Map<Frame, Creation> repeated = new WeakHashMap<>();
 
   private final Map<String, Long> arrived = new HashMap<>();
+
+  /** The neighbours whose last bundle matched our keys. */
+  private final Set<String> matched = new HashSet<>();
+
+  private final Map<String, Long> mismatchedAt = new HashMap<>();
+
   private int sequence;
   private long deleted;
   private long deletedAt;
@@ -160,6 +168,9 @@ final class BundleFraming {
         deleted("its payload is damaged or forged", now);
         return Optional.empty();
       }
+      if (mayBeDamage(from, now)) {
+        return Optional.empty();
+      }
       doubts.accept(
           new Doubt(
               from,
@@ -169,6 +180,7 @@ final class BundleFraming {
               fails));
       return Optional.empty();
     }
+    matched.add(from);
     if (topology.name(bundle.destination().node()).filter(topology.self()::equals).isEmpty()) {
       deleted("it is for " + bundle.destination(), now);
       return Optional.empty();
@@ -188,6 +200,12 @@ final class BundleFraming {
       complain(from, String.valueOf(e.getMessage()), now);
       return Optional.empty();
     }
+  }
+
+  /** Whether a bundle that names unknown keys is a lone one, from a neighbour that has ours. */
+  private boolean mayBeDamage(String from, long now) {
+    Long last = mismatchedAt.put(from, now);
+    return matched.remove(from) && (last == null || Math.abs(now - last) > ALARM_MS);
   }
 
   /** All that has come under a party's name, with IP and UDP headers. Nothing proves the name. */

@@ -82,7 +82,7 @@ public final class Custody {
   private final Map<CustodyQueue, Shelf> shelves = new ConcurrentHashMap<>();
   private final Set<CustodyQueue> changed = new TreeSet<>();
   private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
-  private Set<String> silent = Set.of();
+  private volatile Set<String> silent = Set.of();
   private ObjLongConsumer<CustodyQueue> replaced = (_, _) -> {};
   private long packets;
 
@@ -201,7 +201,7 @@ public final class Custody {
     return packet == null ? null : packet.toBytes();
   }
 
-  /** The neighbours that the sender last reported silent. */
+  /** The neighbours that the sender last reported silent. Any thread may call. */
   public Set<String> silent() {
     return silent;
   }
@@ -297,7 +297,7 @@ public final class Custody {
     return new Snapshot(held, all(FLIGHTS, Flight.class), silent.stream().sorted().toList());
   }
 
-  /** The index that the lane's next packet will get. */
+  /** The index that the lane's next packet will get. Any thread may call. */
   public long next(CustodyQueue lane) {
     return shelf(lane).next();
   }

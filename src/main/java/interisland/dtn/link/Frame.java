@@ -101,6 +101,26 @@ sealed interface Frame {
    */
   record Invitation() implements Frame {}
 
+  /**
+   * An {@link Invitation} to a neighbour that is behind an agent, or has accepted one in vain. A
+   * party at 0.5 takes it for a plain probe.
+   *
+   * @param via the node number of the party to which the answer is to be given
+   * @param until when the contact with that party is about to end
+   * @param unlessRun this run of the neighbour is not to answer outside its plan again
+   */
+  record Summons(long via, long until, int unlessRun) implements Frame {}
+
+  /**
+   * A probe's answer from outside the plan.
+   *
+   * @param run a number that the answering process has drawn, and not 0
+   */
+  record Acceptance(int run) implements Frame {}
+
+  /** For so long, a cap on the way on to that node has only its share for misses left. */
+  record Ration(long destination, long forMs) implements Frame {}
+
   /** Tests whether a bundle of this size gets through. The bundle is padded, and never split. */
   record SizeProbe(int bytes) implements Frame {}
 
@@ -173,6 +193,11 @@ sealed interface Frame {
               .varint(report.unsaved() == Ranges.LIMIT ? 0 : report.unsaved() + 1)
               .raw(report.kept());
       case Probe probe -> out.u8(HEAD | (probe.answer() ? 4 : 3));
+      case Summons(long via, long until, int unlessRun) ->
+          out.u8(HEAD | 3).u8(1).varint(via).u64(until).u32(unlessRun);
+      case Acceptance(int run) -> out.u8(HEAD | 4).u8(1).u32(run);
+      case Ration(long destination, long forMs) ->
+          out.u8(HEAD | 15).u8(2).u64(destination).varint(forMs);
       case Invitation _ -> out.u8(HEAD | 8);
       case News news -> write(news.outages(), out.u8(HEAD | 5));
       case SizeProbe probe -> out.u8(HEAD | 11).u16(probe.bytes());
@@ -239,8 +264,8 @@ sealed interface Frame {
               Ranges.number(in),
               unsaved(in),
               rest(in));
-      case 3 -> new Probe(false);
-      case 4 -> new Probe(true);
+      case 3 -> hasMore(in) ? new Summons(in.varint(), in.u64(), in.u32()) : new Probe(false);
+      case 4 -> hasMore(in) ? new Acceptance(in.u32()) : new Probe(true);
       case 5 -> new News(outages(new ByteReader(rest(in))));
       case 6 -> new Query();
       case 7 -> spare(in);
@@ -252,18 +277,26 @@ sealed interface Frame {
       case 13 -> batch(in);
       case 14 ->
           in.u8() == 0 ? mark(in) : new Count(mark(in), Ranges.number(in), Ranges.number(in));
-      case 15 -> check(in);
+      case 15 -> further(in);
       default -> null;
     };
   }
 
   /** This is the last kind that a head has room for, so its next byte tells further ones apart. */
-  private static @Nullable Check check(ByteReader in) {
+  private static @Nullable Frame further(ByteReader in) {
     if (in.remaining() <= Long.BYTES) {
       return null;
     }
     int kind = in.u8();
-    return kind > 1 ? null : new Check(new Challenge(in.u64(), kind == 1));
+    return switch (kind) {
+      case 0, 1 -> new Check(new Challenge(in.u64(), kind == 1));
+      case 2 -> new Ration(in.u64(), Ranges.number(in));
+      default -> null;
+    };
+  }
+
+  private static boolean hasMore(ByteReader in) {
+    return in.remaining() > 0 && in.u8() == 1;
   }
 
   private static Batch batch(ByteReader in) {

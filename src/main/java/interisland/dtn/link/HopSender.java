@@ -95,6 +95,7 @@ final class HopSender implements OutboundSession.Outcomes {
 
   final PulseSender pulses;
   private final Copies copies;
+  private final PriorityTurns turns = new PriorityTurns();
   private final Company company = new Company();
   private final Company awaitedCompany = new Company();
   private final QueuedHop queue = new QueuedHop();
@@ -112,9 +113,6 @@ final class HopSender implements OutboundSession.Outcomes {
   private long taken;
   private long spares;
 
-  /** How many packets have left since no reply was waiting. */
-  private long replyRun;
-
   private long reminderTurn;
   private long answeredAt;
 
@@ -126,6 +124,9 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** A probe was answered and no report has followed, so another invitation would not help. */
   private boolean answeredOnly;
+
+  /** The neighbour's run that has answered outside its plan, and not reported since, or 0. */
+  private int acceptedBy;
 
   private boolean behind;
   private boolean lastWasUncoded;
@@ -274,12 +275,10 @@ final class HopSender implements OutboundSession.Outcomes {
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
     long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
-    if (silent && Math.abs(now - probedAt) >= Math.max(probePause(window, timing), pauseMs)) {
+    if (silent && Math.abs(now - probedAt) >= Math.max(searchPause(window, timing, now), pauseMs)) {
       probedAt = now;
       queue.probeSent();
-      return hold(timing, now) == Backlog.Hold.INVITED
-          ? new Frame.Invitation()
-          : new Frame.Probe(false);
+      return probe(timing, now);
     }
     if (timing.isQueued() && queue.isSpent()) {
       return null;
@@ -349,6 +348,30 @@ final class HopSender implements OutboundSession.Outcomes {
     return covered > 0 && !patient ? tail(ending, quiet, now) : null;
   }
 
+  /** A summons goes with each of the reminder's slow repeats, since its answer would end them. */
+  private long searchPause(Window window, Timing timing, long now) {
+    long usual = probePause(window, timing);
+    return isToSummon(timing, now) ? Math.min(usual, repeatPause(window, timing)) : usual;
+  }
+
+  private boolean isToSummon(Timing timing, long now) {
+    return hold(timing, now) == Backlog.Hold.PROBED
+        && lanes.contains(CustodyQueue.reminders(neighbour));
+  }
+
+  private static long repeatPause(Window window, Timing timing) {
+    return Math.max(
+        timing.clock().during(REPEAT_REAL_MS), window.sendingMs(REPEAT_SHARE * Packet.MAX_BYTES));
+  }
+
+  private Frame probe(Timing timing, long now) {
+    if (hold(timing, now) == Backlog.Hold.INVITED) {
+      return new Frame.Invitation();
+    }
+    Frame summons = isToSummon(timing, now) ? timing.summons(acceptedBy, now).orElse(null) : null;
+    return summons != null ? summons : new Frame.Probe(false);
+  }
+
   private @Nullable Frame forQueue(Window window, Timing timing, long now) {
     if (!twins.isEmpty()) {
       return twins.remove();
@@ -376,10 +399,7 @@ final class HopSender implements OutboundSession.Outcomes {
    * because its plan has run out, and a notice brings it the next.
    */
   private @Nullable Frame notice(Window window, Timing timing, long now) {
-    long pauseMs =
-        Math.max(
-            timing.clock().during(REPEAT_REAL_MS),
-            window.sendingMs(REPEAT_SHARE * Packet.MAX_BYTES));
+    long pauseMs = repeatPause(window, timing);
     for (CustodyQueue lane : lanes) {
       if (lane.destination().equals(neighbour)
           && (lane.equals(CustodyQueue.reminders(neighbour))
@@ -470,6 +490,12 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     answered(timing, now);
     answeredOnly = false;
+    acceptedBy = 0;
+  }
+
+  void accepted(int run, Timing timing, long now) {
+    acceptedBy = run;
+    answered(timing, now);
   }
 
   void answered(Timing timing, long now) {
@@ -547,7 +573,9 @@ final class HopSender implements OutboundSession.Outcomes {
 
   /** Replies may never end, so only a turn of them counts. */
   private boolean isUrgent() {
-    return isAwaited() && (replyRun < TURN || lanes.getFirst().priority() < Packet.REPLY_PRIORITY);
+    return isAwaited()
+        && (!turns.hasHadTurn(Packet.REPLY_PRIORITY)
+            || lanes.getFirst().priority() < Packet.REPLY_PRIORITY);
   }
 
   private boolean isAwaited() {
@@ -556,11 +584,10 @@ final class HopSender implements OutboundSession.Outcomes {
 
   private @Nullable Frame source(Window window, Timing timing, long now) {
     while (!lanes.isEmpty() && (!behind || isAwaited())) {
-      int priority = nextPriority();
+      int priority = turns.next(lanes, behind ? Packet.BULK_PRIORITY : Packet.LOWEST_PRIORITY + 1);
       List<CustodyQueue> equals =
           lanes.stream().filter(lane -> lane.priority() == priority).toList();
       CustodyQueue lane = equals.get((int) (taken / TURN % equals.size()));
-      boolean repliesWait = lanes.getFirst().priority() == Packet.REPLY_PRIORITY;
       boolean inTurn = lane.equals(CustodyQueue.reminders(neighbour));
       Frame source = take(lane, inTurn ? nextReminder(lane) : 0, window, timing, now);
 
@@ -568,12 +595,11 @@ final class HopSender implements OutboundSession.Outcomes {
         if (inTurn && answeredOnly) {
           rate.excuseUnreported(); // the neighbour may need the whole reminder before it can report
         }
-        replyRun = repliesWait ? replyRun + 1 : priority < Packet.REPLY_PRIORITY ? replyRun : 0;
         return source;
       }
       lanes.remove(lane);
     }
-    replyRun = 0;
+    turns.idle();
     return null;
   }
 
@@ -585,22 +611,6 @@ final class HopSender implements OutboundSession.Outcomes {
     long index = backlog.peek(lane, reminderTurn).orElseGet(() -> backlog.peek(lane, 0).orElse(0));
     reminderTurn = index + 1;
     return index;
-  }
-
-  /**
-   * The changes of a partial replica are replies too, and may never end. So after a turn of their
-   * own, replies leave every second packet to the bulk that waits behind them.
-   */
-  private int nextPriority() {
-    int first = lanes.getFirst().priority();
-    boolean yields = first == Packet.REPLY_PRIORITY && replyRun >= TURN && replyRun % 2 == 0;
-    return yields && !behind
-        ? lanes.stream()
-            .mapToInt(CustodyQueue::priority)
-            .filter(each -> each > first)
-            .findFirst()
-            .orElse(first)
-        : first;
   }
 
   /** Whether a near neighbour's last answer is too old to say that it still hears us. */
@@ -618,6 +628,7 @@ final class HopSender implements OutboundSession.Outcomes {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
         taken++;
+        turns.sent(lane.priority(), packet.length + BundleFraming.OVERHEAD_BYTES, lanes);
         memory.grew(1);
         backlog.sent(lane, packet.length, now);
         Packet read = Packet.read(packet);
@@ -786,6 +797,11 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   @Override
+  public void confirmedLate(CustodyQueue lane, long from, long to) {
+    progress.get().released().add(new Progress.Release(lane, from, to));
+  }
+
+  @Override
   public void overdue(CustodyQueue lane, long from, long to) {
     resent += to - from;
     backlog.offer(lane, from, to);
@@ -795,7 +811,7 @@ final class HopSender implements OutboundSession.Outcomes {
   public void settled(int largestBytes, long sentAt, boolean confirmed) {
     if (confirmed) {
       size.confirmed(largestBytes, sentAt);
-    } else {
+    } else if (acceptedBy == 0) { // a neighbour with no plan cannot report, whatever the size
       size.lost(largestBytes, sentAt);
     }
   }

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -85,6 +84,11 @@ public final class Link {
   /** How much longer a TCP header usually is. */
   private static final int TCP_OVER_UDP_BYTES = 24;
 
+  private static final int TCPCL_HEAD_BYTES = 35;
+
+  /** TCP's acknowledgement and TCPCL's, with their headers. */
+  private static final int TCPCL_ACK_BYTES = 52 + 70;
+
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -118,7 +122,7 @@ public final class Link {
   private final Map<String, Batcher> batchers = new HashMap<>();
   private final Map<String, Budget> budgets = new HashMap<>();
   private final Set<Budget> spent = new LinkedHashSet<>();
-  private final Set<String> rationed = ConcurrentHashMap.newKeySet();
+  private final Rations rations = new Rations();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -130,6 +134,9 @@ public final class Link {
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
+  /** See {@link Frame.Acceptance}. It is 0 until it is needed. */
+  private int run;
+
   public Link(Topology topology, Custody custody, Keeper keeper, Surroundings node) {
     this.topology = topology;
     this.custody = custody;
@@ -137,7 +144,7 @@ public final class Link {
     this.node = node;
     this.steps = new ClockSteps(node.loop(), node.clock());
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
-    this.backlog = new Backlog(topology, node.clock(), outages);
+    this.backlog = new Backlog(topology, node.clock(), outages, rations);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
     node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
     node.wire()
@@ -153,6 +160,7 @@ public final class Link {
         .execute(
             () -> {
               topology = next;
+              rations.forgetHeard(); // the new plan may have lifted them
               for (Neighbour neighbour : neighbours.values()) {
                 neighbour.timing = new Timing(next, neighbour.name, node.clock());
                 neighbour.sender.planChanged();
@@ -233,7 +241,10 @@ public final class Link {
 
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
-    return isHeldByCap(destination, priority) ? 0 : backlog.room(destination, priority);
+    // Changes that are written later share one message.
+    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, priority)
+        ? 0
+        : backlog.room(destination, priority);
   }
 
   /**
@@ -241,14 +252,15 @@ public final class Link {
    * call.
    */
   public Optional<String> openWay(String destination, int priority) {
-    return isHeldByCap(destination, priority)
+    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, Packet.REPLY_PRIORITY)
         ? Optional.empty()
         : backlog.openWay(destination, priority);
   }
 
-  /** Changes that are written later share one message. */
+  /** Whether such packets would leave by a link of ours whose cap binds. */
   private boolean isHeldByCap(String destination, int priority) {
-    return priority >= Packet.BULK_PRIORITY && isRationed(destination);
+    return !rations.isEmpty()
+        && backlog.custodian(destination, priority).filter(rations::binds).isPresent();
   }
 
   /** How many of a lane's packets wait to leave. Any thread may call. */
@@ -256,10 +268,14 @@ public final class Link {
     return backlog.count(lane);
   }
 
-  /** Whether the cap of the way there has only its urgent share left. Any thread may call. */
+  /** Whether a cap on the way there has only its urgent share left. Any thread may call. */
   public boolean isRationed(String destination) {
-    return !rationed.isEmpty()
-        && backlog.custodian(destination).filter(rationed::contains).isPresent();
+    return rations.awaitsWord(destination, node.clock().now())
+        || (!rations.isEmpty()
+            && backlog
+                .custodian(destination)
+                .filter(next -> backlog.isCapped(next, destination))
+                .isPresent());
   }
 
   /** See {@link Notices#isOutOfReach}. Any thread may call. */
@@ -328,8 +344,10 @@ public final class Link {
     ownFault.heardHere(neighbour.name, now);
     if (leading) {
       hearsay.had(opened);
+      countAcknowledgement(neighbour, now);
     } else {
       hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
+      tryForLeader(neighbour, now);
     }
     long confirmed = neighbour.sender.confirmed();
     take(neighbour, opened.frame(), opened.tag(), datagram.length, now);
@@ -371,6 +389,23 @@ public final class Link {
     }
   }
 
+  /** Only the leader counts a cap, so a follower sends nothing under one. */
+  private void tryForLeader(Neighbour neighbour, long now) {
+    Window window = isSilent(neighbour) ? neighbour.timing.window(now).orElse(null) : null;
+    if (window != null
+        && !window.isCapped()
+        && !keeper.isFull()
+        && new Pacer().readyAt(window, now, node.clock().speed()) <= now
+        && ownFault.takeTrial(neighbour.name, window, now)) {
+      forConnection(neighbour.name, OwnFault.TRIAL)
+          .forEach(datagram -> node.wire().answer(window.to(), datagram));
+    }
+  }
+
+  private boolean isSilent(Neighbour neighbour) {
+    return leading ? neighbour.sender.isSilent() : custody.silent().contains(neighbour.name);
+  }
+
   /** See {@link OwnFault}. */
   private boolean isWitness(String party) {
     return topology.knows(party)
@@ -385,13 +420,25 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (!neighbour.sender.isSilent()) {
+    if (!isSilent(neighbour)) {
       ownFault.dismiss(neighbour.name);
+    } else if (leading && frame.equals(OwnFault.TRIAL_ANSWER)) {
+      ownFault.trialAnswered(neighbour.name, now);
+      neighbour.sender.probeNow();
     }
     if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
     } else if (frame instanceof Frame.Invitation) {
-      answerOutsidePlan(neighbour, now);
+      answerOutsidePlan(neighbour, neighbour.name, now);
+    } else if (frame instanceof Frame.Summons(long via, long until, int unlessRun)) {
+      topology
+          .name(via)
+          .filter(_ -> now < until && (run == 0 || run != unlessRun))
+          .ifPresent(party -> answerOutsidePlan(neighbour, party, now));
+    } else if (frame instanceof Frame.Ration(long destination, long forMs)) {
+      topology
+          .name(destination)
+          .ifPresent(name -> rations.heard(neighbour.name, name, now + forMs));
     } else if (frame instanceof Frame.Probe(boolean answer)
         && answer
         && isWitness(neighbour.name)) {
@@ -567,11 +614,40 @@ public final class Link {
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
       neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
     }
+    waiting.forEach(lane -> tellOfCap(neighbour, lane, now));
     boolean known = topology.knows(neighbour.name);
     if (!known && !waiting.isEmpty()) {
       envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
     }
     return known;
+  }
+
+  /**
+   * A stream is read in order, so only its source can keep a cap's share for misses, or send the
+   * rest by another way. The word goes back to it from hop to hop.
+   */
+  private void tellOfCap(Neighbour next, CustodyQueue lane, long now) {
+    Window window = next.timing.window(now).filter(Window::isCapped).orElse(null);
+    if ((window == null && rations.isEmpty())
+        || lane.priority() < Packet.REPLY_PRIORITY
+        || lane.previous().equals(topology.self())
+        || lane.previous().equals(next.name)
+        || !topology.knows(lane.previous())
+        || !topology.has(lane.destination())) {
+      return;
+    }
+    long replies = lane.priority() == Packet.REPLY_PRIORITY ? backlog.count(lane) : 0;
+    long until =
+        Math.max(
+            rations.beyondUntil(next.name, lane.destination()),
+            window == null ? 0 : budget(window).easesAt(window, replies, now));
+    Neighbour previous = neighbour(lane.previous());
+    if (until > now
+        && previous.timing.window(now).isPresent()
+        && rations.takeTelling(lane, custody.next(lane), now)) {
+      previous.tell(new Frame.Ration(topology.number(lane.destination()), until - now));
+      activate(previous, 0);
+    }
   }
 
   /** However many neighbours are silent, together they get about 200 visits a second. */
@@ -640,7 +716,24 @@ public final class Link {
   }
 
   private void release(Pacer pacer, Window window, long now) {
-    pacer.release(window, bytes -> !window.isCapped() || budget(window).spend(window, bytes, now));
+    int headers = isConnection(window) ? TCP_OVER_UDP_BYTES + TCPCL_HEAD_BYTES : 0;
+    pacer.release(
+        window, bytes -> !window.isCapped() || budget(window).spend(window, bytes + headers, now));
+  }
+
+  /** A connection acknowledges each bundle that comes, whatever the cap says. */
+  private void countAcknowledgement(Neighbour neighbour, long now) {
+    if (neighbour.timing.carrier() != Carrier.DATAGRAMS) {
+      neighbour
+          .timing
+          .window(now)
+          .filter(Window::isCapped)
+          .ifPresent(window -> budget(window).count(window, TCPCL_ACK_BYTES, now));
+    }
+  }
+
+  private boolean isConnection(Window window) {
+    return node.wire().carrier(window.to()) != Carrier.DATAGRAMS;
   }
 
   /** Chooses which of a party's addresses get the datagrams of a frame. */
@@ -700,8 +793,11 @@ public final class Link {
         leading && window != null && window.isCapped()
             ? budget(window).leave(window, now)
             : Budget.Leave.ALL;
-    var _ =
-        leave == Budget.Leave.ALL ? rationed.remove(neighbour.name) : rationed.add(neighbour.name);
+    if (window == null || leave == Budget.Leave.ALL) {
+      rations.lift(neighbour.name);
+    } else {
+      rations.set(neighbour.name, leave, budget(window).easesAt(window, 0, now));
+    }
     return leave;
   }
 
@@ -712,13 +808,14 @@ public final class Link {
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
-  private void answerOutsidePlan(Neighbour neighbour, long now) {
+  private void answerOutsidePlan(Neighbour neighbour, String via, long now) {
     if (leading
         && !keeper.isFull()
         && topology.knows(neighbour.name)
         && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
-      datagrams(neighbour, new Frame.Probe(true), now)
-          .forEach(datagram -> node.wire().answer(neighbour.name, datagram));
+      run = run == 0 ? node.random().nextInt() | 1 : run;
+      datagrams(neighbour, new Frame.Acceptance(run), now)
+          .forEach(datagram -> node.wire().answer(via, datagram));
     }
   }
 
@@ -755,6 +852,7 @@ public final class Link {
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
     hearsay.mentionAgain();
+    rations.passTime(now);
     for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
       lastTidied =
           Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
@@ -795,7 +893,7 @@ public final class Link {
 
   private void watchCap(Neighbour neighbour, long now) {
     String waiting = neighbour.sender.heldByCap();
-    if (!rationed.contains(neighbour.name)
+    if (!rations.binds(neighbour.name)
         || leave(neighbour, now) == Budget.Leave.ALL
         || !topology.knows(neighbour.name)) {
       node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);

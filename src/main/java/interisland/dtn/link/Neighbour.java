@@ -73,8 +73,11 @@ final class Neighbour {
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
-      case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
+      case Frame.Acceptance(int run) -> sender.accepted(run, timing, now);
+      case Frame.Ration _ -> {} // it concerns the link's routes
+      case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
+      case Frame.SizeAnswer answer when answer.equals(OwnFault.TRIAL_ANSWER) -> {}
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.Mark _ -> {} // only the link knows of fragments, and answers
       case Frame.Check _ -> {} // its connection's layer answers
@@ -89,6 +92,12 @@ final class Neighbour {
   void owe(Frame answer) {
     answers.removeIf(answer.getClass()::isInstance);
     answers.add(answer);
+  }
+
+  void tell(Frame.Ration ration) {
+    answers.removeIf(
+        each -> each instanceof Frame.Ration last && last.destination() == ration.destination());
+    answers.add(ration);
   }
 
   /** How large the datagrams of this frame's bundle may be. */
@@ -140,7 +149,9 @@ final class Neighbour {
   /** Whether the neighbour is silent, and this frame asks it for a sign of life. */
   boolean isSoughtBy(Frame frame) {
     return sender.isSilent()
-        && (frame instanceof Frame.Invitation || frame.equals(new Frame.Probe(false)));
+        && (frame instanceof Frame.Invitation
+            || frame instanceof Frame.Summons
+            || frame.equals(new Frame.Probe(false)));
   }
 
   /** Whether this frame is a hail that follows an unanswered one. */
@@ -156,6 +167,7 @@ final class Neighbour {
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
         || frame instanceof Frame.Invitation
+        || frame instanceof Frame.Summons
         || (frame instanceof Frame.Lone(Frame.Source alone) && mayRevive(alone))
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }

@@ -27,6 +27,8 @@ final class OutboundSession implements CodingMemory.Holder {
   /** A symbol that so many have passed is taken for lost, and not for overtaken. */
   private static final int PASSED_BY = 3;
 
+  private static final int MAX_EXPIRED = 256;
+
   /** Hears what becomes of packets. */
   interface Outcomes {
     void begun(Flight flight);
@@ -34,6 +36,9 @@ final class OutboundSession implements CodingMemory.Holder {
     void ended(Flight flight);
 
     void released(CustodyQueue lane, long from, long to);
+
+    /** Packets that were overdue have reached the neighbour after all. */
+    void confirmedLate(CustodyQueue lane, long from, long to);
 
     void overdue(CustodyQueue lane, long from, long to);
 
@@ -50,6 +55,10 @@ final class OutboundSession implements CodingMemory.Holder {
   private final String neighbour;
   private final Outcomes outcomes;
   private final NavigableMap<Long, Flight> flights = new TreeMap<>();
+
+  /** The latest flights that fell overdue. The way may only be longer than the plan says. */
+  private final NavigableMap<Long, Flight> expired = new TreeMap<>();
+
   private final Ranges unconfirmed = new Ranges();
   private final Map<Long, Optional<Timing.Answer>> answers = new HashMap<>();
   private final TimerDeferral<Long> respite = new TimerDeferral<>(CHEAP_SYMBOLS);
@@ -57,6 +66,10 @@ final class OutboundSession implements CodingMemory.Holder {
   private final StripeEncoder stripes;
   Encoder encoder;
   private boolean forgotten;
+
+  /** Whether the last flight was let go as soon as it had left, for want of a way back. */
+  private boolean unreportable;
+
   private long repeatAt;
   private long unansweredBelow;
   private @Nullable Flight growing;
@@ -90,7 +103,9 @@ final class OutboundSession implements CodingMemory.Holder {
     unconfirmed.add(sequence);
     encoder.add(packet, now);
     span.add(sequence, packet);
-    return new Frame.Source(session, sequence, unconfirmed.first(), packet);
+    // The receiver ignores what is below the floor, and copies or repair of that may still follow.
+    long floor = Math.max(0, unconfirmed.first() - (unreportable ? Encoder.MAX_WINDOW : 0));
+    return new Frame.Source(session, sequence, floor, packet);
   }
 
   /** Sends a packet that no ordinary repair will cover. */
@@ -176,7 +191,8 @@ final class OutboundSession implements CodingMemory.Holder {
   }
 
   void report(Frame.Report report, long now) {
-    List<Ranges.Run> kept = Ranges.read(report.kept()).runs();
+    Ranges durable = Ranges.read(report.kept());
+    List<Ranges.Run> kept = durable.runs();
     if (arrived >= 0 && report.arrived() > arrived) {
       outcomes.observed(report.arrived() - arrived, report.missed() - missed);
     }
@@ -190,6 +206,15 @@ final class OutboundSession implements CodingMemory.Holder {
       closeFlight();
     }
     kept.forEach(run -> settle(run.from(), run.to(), true));
+    expired.values().removeIf(flight -> confirmLate(flight, durable));
+  }
+
+  /** Returns whether the report speaks of the flight. */
+  private boolean confirmLate(Flight flight, Ranges durable) {
+    for (Ranges.Run run : durable.within(flight.sequence(), flight.end())) {
+      outcomes.confirmedLate(flight.lane(), flight.indexOf(run.from()), flight.indexOf(run.to()));
+    }
+    return durable.count(flight.sequence(), flight.end()) > 0;
   }
 
   void giveUpAll() {
@@ -229,6 +254,7 @@ final class OutboundSession implements CodingMemory.Holder {
     for (var at = flights.firstEntry(); at != null; at = flights.higherEntry(at.getKey())) {
       Flight flight = at.getValue();
       Timing.Answer answer = answer(flight, timing).orElse(null);
+      unreportable = answer == null;
       if (answer == null) {
         settle(flight.sequence(), flight.end(), true);
         continue;
@@ -244,6 +270,10 @@ final class OutboundSession implements CodingMemory.Holder {
       unansweredBelow = unanswered ? Math.max(unansweredBelow, flight.end()) : unansweredBelow;
       if (!unanswered || !busy || flight.lane().priority() < Packet.BULK_PRIORITY) {
         settle(flight.sequence(), flight.end(), false);
+        expired.put(flight.sequence(), flight);
+        if (expired.size() > MAX_EXPIRED) {
+          expired.pollFirstEntry();
+        }
       }
     }
     return news;

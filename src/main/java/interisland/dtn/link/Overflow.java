@@ -14,9 +14,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one destination's bulk from the quickest way to a wider one, while that would deliver it
- * sooner. A source writes only what its link has room for, so most of a backlog is never seen here:
- * a queue that has not emptied is presumed to last as long again. {@link Backlog} guards it.
+ * Moves one destination's bulk, or its replies, from the quickest way to a wider one, while that
+ * would deliver it sooner. A source writes only what its link has room for, so most of a backlog is
+ * never seen here: a queue that has not emptied is presumed to last as long again. {@link Backlog}
+ * guards it.
  */
 final class Overflow {
   /** A way is wider if its narrowest link carries over so many times as much. */
@@ -27,6 +28,7 @@ final class Overflow {
   /** A flow that has paused for so long has ended, however much it sent. */
   private static final long LULL_MS = 60_000;
 
+  private final long mostLateMs;
   private Routes routes;
   private Route quickest;
   private Predicate<Leg> closed;
@@ -54,8 +56,10 @@ final class Overflow {
 
   /**
    * @param closed the links that a wider way must not cross
+   * @param mostLateMs how much slower than the quickest it may be
    */
-  Overflow(Routes routes, Route quickest, Predicate<Leg> closed, long now) {
+  Overflow(Routes routes, Route quickest, Predicate<Leg> closed, long mostLateMs, long now) {
+    this.mostLateMs = mostLateMs;
     this.routes = routes;
     this.quickest = quickest;
     this.closed = closed;
@@ -118,7 +122,9 @@ final class Overflow {
     Optional<Route> best = Optional.empty();
     for (Route route : toBeat > quickest.arrivalMs() ? wider() : List.<Route>of()) {
       long finish = finish(route, load);
-      if (route.departureMs() <= renewedAt && finish < toBeat) {
+      if (route.departureMs() <= renewedAt
+          && finish < toBeat
+          && route.arrivalMs() - quickest.arrivalMs() <= mostLateMs) {
         toBeat = finish;
         best = Optional.of(route);
       }

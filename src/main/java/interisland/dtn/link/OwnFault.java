@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.federation.plan.Window;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,18 @@ import java.util.function.Predicate;
  * follower that hears the neighbour try. Times are mission milliseconds.
  *
  * <p>A witness is a sound neighbour whose address the leader has learnt, so that a new leader would
- * lose it for a while. Its answer to a probe shows that the leader can send.
+ * lose it for a while. Its answer to a probe shows that the leader can send, though not on every
+ * link. So followers try a silent neighbour themselves, and an answer to that outweighs a witness.
  */
 final class OwnFault {
+  /** A follower's probe. No leader probes this size, and any version answers it. */
+  static final Frame.SizeProbe TRIAL = new Frame.SizeProbe(160);
+
+  static final Frame.SizeAnswer TRIAL_ANSWER = new Frame.SizeAnswer(TRIAL.bytes());
+
+  /** A follower's trials take at most one part in so many of the link. */
+  private static final int TRIAL_SHARE = 500;
+
   /** Time for another probe, unless the leader hears nobody. */
   private static final long PATIENCE_MS = 20_000;
 
@@ -31,6 +41,8 @@ final class OwnFault {
 
   private final Map<String, Long> heardAt = new HashMap<>();
   private final Map<String, Long> suspectedAt = new HashMap<>();
+  private final Map<String, Long> triedAt = new HashMap<>();
+  private final Map<String, Long> reachedAt = new HashMap<>();
   private long anyHeardAt;
   private long probedAt;
   private long witnessedAt;
@@ -40,6 +52,20 @@ final class OwnFault {
   void heardHere(String neighbour, long now) {
     heardAt.put(neighbour, now);
     anyHeardAt = now;
+  }
+
+  /** At a follower: whether a {@link #TRIAL} is due, which then counts as sent. */
+  boolean takeTrial(String neighbour, Window window, long now) {
+    long pauseMs = Math.max(TURN_MS, window.sendingMs((long) TRIAL_SHARE * TRIAL.bytes()));
+    boolean due = Math.abs(now - triedAt.computeIfAbsent(neighbour, _ -> now)) >= pauseMs;
+    if (due) {
+      triedAt.put(neighbour, now);
+    }
+    return due;
+  }
+
+  void trialAnswered(String neighbour, long now) {
+    reachedAt.merge(neighbour, now, Math::min);
   }
 
   void witnessAnswered(long now) {
@@ -66,26 +92,31 @@ final class OwnFault {
   /** The neighbour is not silent. */
   void dismiss(String neighbour) {
     suspectedAt.remove(neighbour);
+    reachedAt.remove(neighbour);
+    triedAt.remove(neighbour);
   }
 
   void dismissAll() {
     suspectedAt.clear();
+    reachedAt.clear();
   }
 
   /**
    * A follower has heard a silent neighbour. Returns whether to pass it the lead. If the leader
    * hears anybody, the fault may be the link's, so that is tried ever more seldom, however many are
-   * silent. It is not tried if the leader hears that neighbour too, and a witness has answered.
+   * silent. It is not tried if the leader hears that neighbour too, a witness has answered, and no
+   * trial has been.
    */
   boolean heardByFollower(String neighbour, Timing timing, long now) {
     long since = suspectedAt.merge(neighbour, now, Math::min);
     long overdue = timing.answer(since).map(Timing.Answer::overdue).orElse(Long.MAX_VALUE);
     long restedMs = Math.abs(now - passedAt);
     boolean unheard = isLost(heardAt.getOrDefault(neighbour, 0L), since, now);
+    boolean outdone = now - reachedAt.getOrDefault(neighbour, now) - PATIENCE_MS > overdue - since;
     boolean due =
         isLost(anyHeardAt, since, now)
             ? now > overdue
-            : (unheard || witnessedAt <= since)
+            : (unheard || outdone || witnessedAt <= since)
                 && now - PATIENCE_MS > overdue
                 && restedMs >= (unheard ? pauseMs / HASTE : pauseMs);
     if (due) {

@@ -36,6 +36,7 @@ public record Packet(
   /** Up to this priority, packets are mostly acknowledgements, for which nobody waits. */
   static final int ROUTINE_PRIORITY = 1;
 
+  static final int REQUEST_PRIORITY = 3;
   static final int REPLY_PRIORITY = 4;
 
   /** From this priority on, packets come in bulk and give way. */

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * @param hours the bytes of each recent hour, by its number since 1970
  */
 public record Spending(String party, long total, SortedMap<Long, Long> hours) {
-  private static final long HOUR_MS = 3_600_000;
+  static final long HOUR_MS = 3_600_000;
 
   /** With the present one, they cover any 24 hours that end now. */
   private static final int EARLIER_HOURS = 24;

@@ -185,6 +185,18 @@ final class Timing {
         .filter(back -> back.endMs() - arrival > MARGIN_MS);
   }
 
+  /** Empty unless the neighbour's first contact back will be open when what leaves now arrives. */
+  Optional<Frame.Summons> summons(int unlessRun, long now) {
+    long arrival = now + roundTrip / 2;
+    return back(arrival)
+        .flatMap(route -> topology.routes().plan().current(neighbour, route.next(), arrival))
+        .filter(first -> topology.has(first.to()))
+        .map(
+            first ->
+                new Frame.Summons(
+                    topology.number(first.to()), first.endMs() - MARGIN_MS, unlessRun));
+  }
+
   /** Empty if the plan has no way there and back. */
   Optional<Answer> answer(long sentAt) {
     Route there = topology.between(topology.self(), neighbour, sentAt).orElse(null);

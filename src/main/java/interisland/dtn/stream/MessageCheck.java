@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * follows a message of the other branch.
  */
 final class MessageCheck {
-  /** No channel has a message of this kind. */
+  /** No message begins with this, so an island that has gone back to 0.5 misreads none. */
   private static final int KIND = 0x7f;
 
   /** Begins a stream's first checked message, which also gives the tally before it. */

@@ -122,7 +122,8 @@ final class StreamState {
 
   void send(String to, Transport.Channel channel, byte[] message) {
     PeerStreams them = correspondents.change(to);
-    List<byte[]> fragments = cut(MessageCheck.write(them, channel, message, new byte[0]), PIECE_BYTES);
+    List<byte[]> fragments =
+        cut(MessageCheck.write(them, channel, message, new byte[0]), PIECE_BYTES);
     for (int i = 0; i < fragments.size(); i++) {
       post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1));
     }
@@ -511,8 +512,7 @@ final class StreamState {
   }
 
   /** Delivers the message that ends before this fragment. Null stands for one that is too long. */
-  private void hand(
-      PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] sent) {
+  private void hand(PeerStreams them, Transport.Channel channel, long end, byte @Nullable [] sent) {
     PeerStreams.Streams streams = them.on(channel);
     streams.ends.remove(0, end);
     byte[] message = MessageCheck.read(them, channel, sent == null ? new byte[0] : sent);

@@ -1,9 +1,7 @@
 package interisland.dtn.stream;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The running hash of the messages that one end of a stream has written or read. A sender that has

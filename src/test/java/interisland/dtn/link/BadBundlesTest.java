@@ -2,7 +2,6 @@ package interisland.dtn.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
@@ -70,7 +69,6 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
   }
 
   @Test
-  @KnownBug("damaged-key-id-blames-the-keys")
   void oneBundleWithADamagedKeyIdRaisesNone() {
     replayed.complete(null);
     byte[] damaged = probe(NOW);
@@ -81,7 +79,7 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
     assertThat(link.receive(probe(NOW))).isPresent();
     scheduler.runFor(100);
 
-    assertThat(alarms.active()).as("damaged-key-id-blames-the-keys").isEmpty();
+    assertThat(alarms.active()).isEmpty();
   }
 
   @Test

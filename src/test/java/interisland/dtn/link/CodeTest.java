@@ -105,6 +105,9 @@ class CodeTest {
           case Frame.Report report -> Ranges.read(report.kept());
           case Frame.Probe _,
               Frame.Invitation _,
+              Frame.Summons _,
+              Frame.Acceptance _,
+              Frame.Ration _,
               Frame.News _,
               Frame.Query _,
               Frame.Batch _,

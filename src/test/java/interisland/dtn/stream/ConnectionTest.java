@@ -5,7 +5,6 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
@@ -65,7 +64,6 @@ class ConnectionTest {
 
   /** It counts the least that TCP can add: 40 bytes of headers for each full segment. */
   @Test
-  @KnownBug("cap-on-a-running-connection")
   void aCapThatComesLaterCoversTheHeadersOfTcp() {
     long cap = 1_000_000;
     arrives(8 * SECOND);
@@ -78,7 +76,7 @@ class ConnectionTest {
 
     long sent = out.bytes - before;
     assertThat(sent).isBetween(cap / 2, cap);
-    assertThat(sent + sent / 1460 * 40).as("cap-on-a-running-connection").isLessThanOrEqualTo(cap);
+    assertThat(sent + sent / 1460 * 40).isLessThanOrEqualTo(cap);
   }
 
   private void arrives(long withinMs) {

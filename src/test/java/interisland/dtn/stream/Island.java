@@ -193,6 +193,7 @@ final class Island {
     private final List<String> pulses = new ArrayList<>();
     private final Set<Stream> writing = new HashSet<>();
     private BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
+    final Set<String> unreached = new HashSet<>();
     boolean deaf;
 
     Gateway(long epoch) {
@@ -212,7 +213,7 @@ final class Island {
                 : (from, bytes) -> read(from, channel, bytes));
       }
       transport.reload();
-      transport.start(space.wire(name), host, space.random.split());
+      transport.start(space.wire(name, unreached), host, space.random.split());
       state.start();
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.stream.Transport.Channel;
+import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -107,7 +108,6 @@ class KnownBugsTest {
   }
 
   @Test
-  @KnownBug("replies-on-a-thin-link")
   void aBacklogOfRepliesLeavesAThinWayForAWideOne() {
     Space space = thinAndWide();
     Island a = new Island(space, "a");
@@ -116,7 +116,26 @@ class KnownBugsTest {
     a.write("b", Channel.REPLY, 20, 100_000);
     space.run(2 * MINUTE);
 
-    assertThat(b.read("a", Channel.REPLY)).as("replies-on-a-thin-link").isEqualTo(20);
+    assertThat(b.read("a", Channel.REPLY)).isEqualTo(20);
+  }
+
+  @Test
+  @KnownBug("one-way-link-keeps-its-size")
+  void largePacketsCrossAOneWayLinkThatDropsThem() {
+    Space space = new Space(1, 1).islands("a", "b").relays("back");
+    space.oneWay("a", "b", ALWAYS, RATE, 300, Noise.NONE.through(new Modem(RATE, 1280)));
+    space.oneWay("b", "back", ALWAYS, RATE, 300, Noise.NONE);
+    space.oneWay("back", "a", ALWAYS, RATE, 300, Noise.NONE).publish();
+    var _ = new Orbiter(space, "back");
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+
+    a.write("b", Channel.DELTA, 1, 100);
+    a.write("b", Channel.DELTA, 1, 5000);
+    space.run(HOUR);
+
+    assertThat(b.read("a", Channel.DELTA)).isPositive();
+    assertThat(b.read("a", Channel.DELTA)).as("one-way-link-keeps-its-size").isEqualTo(2);
   }
 
   @Test

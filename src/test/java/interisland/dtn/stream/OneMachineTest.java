@@ -92,11 +92,44 @@ class OneMachineTest {
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * MINUTE)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300, 22 * MINUTE})
+  void norDoesOneThatAnswersALeaderThatCannotSendToAnother(long delayMs) {
+    Island a = shoreWithAnIdleShip(delayMs);
+    Island b = new Island(space, "b");
+    a.gateways.getFirst().unreached.add("b");
+    a.write("b", Channel.DELTA, 1, 100);
+    b.write("a", Channel.DELTA, 1, 100);
+
+    assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 5 * MINUTE + 8 * delayMs))
+        .isTrue();
+    assertThat(a.leadsPassed).isOne();
+  }
+
+  @Test
+  void theEndOfAnotherSitesOutageMovesNoLeadEither() {
+    Island a = shoreWithAnIdleShip();
+    Island b = new Island(space, "b");
+    space.direction("a", "b").down = true;
+    a.write("b", Channel.DELTA, 1, 100);
+    b.write("a", Channel.DELTA, 1, 100);
+    space.run(10 * MINUTE);
+    space.direction("a", "b").down = false;
+    space.run(10 * MINUTE);
+
+    assertThat(b.read("a", Channel.DELTA)).isOne();
+    assertThat(a.leadsPassed).isZero();
+  }
+
   private Island shoreWithAnIdleShip() {
+    return shoreWithAnIdleShip(300);
+  }
+
+  private Island shoreWithAnIdleShip(long delayMs) {
     space.keepalives = true;
     space.unlisted = List.of("ship");
     space.islands("ship").link("a", "ship", ALWAYS, RATE, 300, Noise.NONE);
-    space.link("a", "b", ALWAYS, RATE, 300, Noise.NONE).publish();
+    space.link("a", "b", ALWAYS, RATE, delayMs, Noise.NONE).publish();
     var _ = new Island(space, "ship");
     return new Island(space, "a", 3, 1);
   }

@@ -207,6 +207,11 @@ final class Space {
   }
 
   ConvergenceLayer wire(String from) {
+    return wire(from, Set.of());
+  }
+
+  /** The wire of one machine, which loses all for the parties that are in this set at the time. */
+  ConvergenceLayer wire(String from, Set<String> unreached) {
     ConvergenceLayer wire = uncapped(from);
     return new ConvergenceLayer() {
       @Override
@@ -217,7 +222,9 @@ final class Space {
       @Override
       public void scatter(String party, int draw, byte[] datagram, BooleanSupplier paid) {
         List<Boolean> addresses = direction(from, party).addresses;
-        if (paid.getAsBoolean() && addresses.get(Math.floorMod(draw, addresses.size()))) {
+        if (paid.getAsBoolean()
+            && addresses.get(Math.floorMod(draw, addresses.size()))
+            && !unreached.contains(party)) {
           wire.send(party, datagram);
         }
       }

@@ -119,8 +119,7 @@ class TallyTest {
     space.run(2 * MINUTE);
 
     assertRestarted();
-    assertThat(read)
-        .allMatch(message -> message[0] == message[message.length - 1]);
+    assertThat(read).allMatch(message -> message[0] == message[message.length - 1]);
   }
 
   /** No fragment arrives twice, so only the messages' checks can tell. */
