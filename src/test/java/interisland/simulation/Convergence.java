@@ -53,7 +53,7 @@ final class Convergence {
     long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
     for (Violation owed;
-        (owed = owed(each -> owed(each).or(() -> alarm(each)))) != null;
+        (owed = owed(true)) != null;
         world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw new Violation(owed, busiest.get());
@@ -66,12 +66,11 @@ final class Convergence {
   }
 
   /**
-   * Gives all that is owed so much time, and returns what is left, if anything. Alarms do not
-   * count, as a cap that binds rightly raises some.
+   * Gives all that is owed so much time, and returns what is left, if anything. Alarms and stories do not count, as a cap that binds rightly raises some, and makes answers stale.
    */
   Optional<Violation> owedUnderCaps(long forMs) {
     long end = world.millis() + forMs;
-    for (Violation owed; (owed = owed(this::owed)) != null; world.run(POLL_MS)) {
+    for (Violation owed; (owed = owed(false)) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
         return Optional.of(owed);
       }
@@ -83,7 +82,7 @@ final class Convergence {
     return Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
   }
 
-  private @Nullable Violation owed(Function<Machine, Optional<Violation>> atMachine) {
+  private @Nullable Violation owed(boolean uncapped) {
     for (Site site : world.sites()) {
       for (Machine machine : site.voters()) {
         if (!machine.serves()) {
@@ -92,7 +91,7 @@ final class Convergence {
       }
       trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
     }
-    List<String> untold = trial.stories.stream().flatMap(story -> story.owed().stream()).toList();
+    List<String> untold = trial.stories.stream().filter(_ -> uncapped).flatMap(story -> story.owed().stream()).toList();
     for (ZoneModel zone : List.copyOf(unwritten)) {
       trial.histories.write(
           trial.layout.workload.pick(world.site(zone.origin).voters()),
@@ -109,7 +108,7 @@ final class Convergence {
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
-        .map(atMachine)
+        .map(machine -> owed(machine).or(() -> alarm(machine).filter(_ -> uncapped)))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);

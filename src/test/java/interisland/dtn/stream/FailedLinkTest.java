@@ -25,7 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailedLinkTest {
   private static final long RATE = 2_000_000;
   private static final int PIECES = 400;
-  private static final int SIZE = PIECES * StreamState.PIECE_BYTES;
+
+  /** It leaves room for the message's check. */
+  private static final int SIZE = PIECES * StreamState.PIECE_BYTES - 16;
+
 
   /** The islands a and b, and relays r0, r1 and so on between them, each a little further. */
   private static final class Ladder {

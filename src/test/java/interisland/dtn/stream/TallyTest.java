@@ -14,6 +14,7 @@ import interisland.node.config.Scenario.Noise;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,13 +79,7 @@ class TallyTest {
     PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
     sender.on(Channel.REPLY).written = null;
     goBackTo(Cbor.encode(sender));
-    b.transport().flush();
-    var store = b.gateways.getFirst().store;
-    byte[] key = Keyspace.POST.key(3).text("a").toBytes();
-    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
-    receiver.on(Channel.REPLY).taken = null;
-    store.put(key, Cbor.encode(receiver));
-    b.transport().reload();
+    changeReceiver(receiver -> receiver.on(Channel.REPLY).taken = null);
 
     forgetOneAndSendAnother();
     space.run(2 * MINUTE);
@@ -170,6 +165,7 @@ class TallyTest {
     old.on(Channel.REPLY).taken = null;
     old.tallies = false;
     old.sentTallies = false;
+    changeReceiver(receiver -> receiver.tallies = false);
     goBackTo(Cbor.encode(old));
     space.run(2 * MINUTE);
 
@@ -191,6 +187,16 @@ class TallyTest {
     space.run(2 * MINUTE);
 
     assertRestarted();
+  }
+
+  private void changeReceiver(Consumer<PeerStreams> change) {
+    b.transport().flush();
+    var store = b.gateways.getFirst().store;
+    byte[] key = Keyspace.POST.key(3).text("a").toBytes();
+    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
+    change.accept(receiver);
+    store.put(key, Cbor.encode(receiver));
+    b.transport().reload();
   }
 
   private void sendHalfAndGoBack() {
