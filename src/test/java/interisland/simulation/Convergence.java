@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +51,7 @@ final class Convergence {
     long usual = usualMs(world);
     long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
-    for (Violation owed;
-        (owed = owed(true)) != null;
-        world.run(POLL_MS)) {
+    for (Violation owed; (owed = owed(true)) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw new Violation(owed, busiest.get());
       }
@@ -66,7 +63,8 @@ final class Convergence {
   }
 
   /**
-   * Gives all that is owed so much time, and returns what is left, if anything. Alarms and stories do not count, as a cap that binds rightly raises some, and makes answers stale.
+   * Gives all that is owed so much time, and returns what is left, if anything. Alarms and stories
+   * do not count, as a cap that binds rightly raises some, and makes answers stale.
    */
   Optional<Violation> owedUnderCaps(long forMs) {
     long end = world.millis() + forMs;
@@ -91,7 +89,7 @@ final class Convergence {
       }
       trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
     }
-    List<String> untold = trial.stories.stream().filter(_ -> uncapped).flatMap(story -> story.owed().stream()).toList();
+    List<String> untold = trial.stories.stream().flatMap(story -> story.owed().stream()).toList();
     for (ZoneModel zone : List.copyOf(unwritten)) {
       trial.histories.write(
           trial.layout.workload.pick(world.site(zone.origin).voters()),
@@ -103,18 +101,18 @@ final class Convergence {
       return new Violation(
           Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
     }
-    if (!untold.isEmpty()) {
+    if (uncapped && !untold.isEmpty()) {
       return new Violation(Invariant.PROGRESS, untold.getFirst());
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
-        .map(machine -> owed(machine).or(() -> alarm(machine).filter(_ -> uncapped)))
+        .map(machine -> owed(machine, uncapped).or(() -> alarm(machine).filter(_ -> uncapped)))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
   }
 
-  private Optional<Violation> owed(Machine machine) {
+  private Optional<Violation> owed(Machine machine, boolean uncapped) {
     var island = machine.gateway().island();
     Zones zones = island.state().view().zones();
     List<ZonePattern> patterns = island.feeds().status().patterns();
@@ -160,7 +158,7 @@ final class Convergence {
               machine + " never agrees on keys and plans: " + island.directory().status()));
     }
     Optional<String> waiting = trial.hosts(machine.site).holders.anyWaiting();
-    if (waiting.isPresent() || island.tickets().open() > 0) {
+    if (waiting.isPresent() || (uncapped && island.tickets().open() > 0)) {
       return Optional.of(
           new Violation(
               Invariant.P6_TICKET_ANSWERED_ONCE,

@@ -126,7 +126,7 @@ final class Backlog {
   private void findObstructing() {
     obstructing.clear();
     silent.stream().filter(each -> !isOwnLeaf(each)).forEach(obstructing::add);
-    outages.setSilent(obstructing.stream().map(this::firstLegTo).collect(Collectors.toSet()));
+    outages.setSilent(obstructing.stream().flatMap(this::lastLegsTo).collect(Collectors.toSet()));
     forgetRoutes();
   }
 
@@ -341,15 +341,13 @@ final class Backlog {
     return holds.getOrDefault(neighbour, Hold.NONE);
   }
 
-  /**
-   * The first leg of the way to a neighbour. The leg ends at an agent, if the neighbour is behind
-   * one.
-   */
-  private Leg firstLegTo(String neighbour) {
-    return topology
-        .between(topology.self(), neighbour, clock.now())
-        .map(route -> route.legs().getFirst())
-        .orElseGet(() -> new Leg(topology.self(), neighbour));
+  /** The last link of each way to a neighbour. Those before it may serve others, and be sound. */
+  private Stream<Leg> lastLegsTo(String neighbour) {
+    List<Route> ways =
+        topology.custodians().allBetween(topology.self(), neighbour, clock.now(), List::getLast);
+    return ways.isEmpty()
+        ? Stream.of(new Leg(topology.self(), neighbour))
+        : ways.stream().map(way -> way.legs().getLast());
   }
 
   synchronized List<String> silent() {

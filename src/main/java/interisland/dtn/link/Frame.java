@@ -109,7 +109,10 @@ sealed interface Frame {
    * @param until when the contact with that party is about to end
    * @param unlessRun this run of the neighbour is not to answer outside its plan again
    */
-  record Summons(long via, long until, int unlessRun) implements Frame {}
+  record Summons(long via, long until, int unlessRun) implements Frame {
+    /** Asks only for what any summons or invitation gets: an answer by every way that is open. */
+    static final Summons WITHIN_PLAN = new Summons(0, 0, 0);
+  }
 
   /**
    * A probe's answer from outside the plan.

@@ -134,6 +134,11 @@ final class HopSender implements OutboundSession.Outcomes {
   private List<CustodyQueue> capped = List.of();
   private long silentSince;
 
+  /** As that, but also for a silence that began with the loss of a connection. */
+  private long soughtSince;
+
+  private long searchedAt;
+
   HopSender(
       String neighbour,
       int session,
@@ -176,6 +181,10 @@ final class HopSender implements OutboundSession.Outcomes {
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
     lanes = waiting;
+    if (!silent) {
+      soughtSince = now;
+      searchedAt = answeredOnly ? now : searchedAt;
+    }
     if (silent && timing.isOneWay() && timing.carrier() != ConvergenceLayer.Carrier.DISCONNECTED) {
       setSilent(false); // no answer could end it any more
     }
@@ -369,7 +378,31 @@ final class HopSender implements OutboundSession.Outcomes {
       return new Frame.Invitation();
     }
     Frame summons = isToSummon(timing, now) ? timing.summons(acceptedBy, now).orElse(null) : null;
-    return summons != null ? summons : new Frame.Probe(false);
+    if (summons != null) {
+      return summons;
+    }
+    return timing.hasSeveralWays(now) ? Frame.Summons.WITHIN_PLAN : new Frame.Probe(false);
+  }
+
+  /**
+   * Takes another way to a silent neighbour, once the present one has had time for a probe. A way
+   * that was in good use needs none.
+   */
+  void leaveFailedWay(Timing timing, long now) {
+    if (!silent || !timing.isSearchDue(searchedAt, now)) {
+      return;
+    }
+    searchedAt = now;
+    if (timing.takeNextWay(soughtSince, now)) {
+      sessions.values().forEach(OutboundSession::giveUpAll);
+      rate.forget();
+      probeNow();
+    }
+  }
+
+  /** Whether an answer has lately shown that our bundles reach the neighbour. */
+  boolean isReached(long now) {
+    return !silent && now - answeredAt <= UNHEARD_MS;
   }
 
   private @Nullable Frame forQueue(Window window, Timing timing, long now) {
@@ -504,6 +537,7 @@ final class HopSender implements OutboundSession.Outcomes {
     }
     answeredOnly |= silent;
     answeredAt = now;
+    timing.answered(now);
     pulses.heardAt(now - timing.roundTrip());
     setSilent(false);
   }
@@ -572,7 +606,7 @@ final class HopSender implements OutboundSession.Outcomes {
   }
 
   /** Replies may never end, so only a turn of them counts. */
-  private boolean isUrgent() {
+  boolean isUrgent() {
     return isAwaited()
         && (!turns.hasHadTurn(Packet.REPLY_PRIORITY)
             || lanes.getFirst().priority() < Packet.REPLY_PRIORITY);

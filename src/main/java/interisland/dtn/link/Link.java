@@ -9,6 +9,7 @@ import interisland.base.time.MissionClock;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.federation.plan.Leg;
+import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
@@ -162,7 +163,7 @@ public final class Link {
               topology = next;
               rations.forgetHeard(); // the new plan may have lifted them
               for (Neighbour neighbour : neighbours.values()) {
-                neighbour.timing = new Timing(next, neighbour.name, node.clock());
+                neighbour.timing = new Timing(next, neighbour.name, node.clock(), neighbour.ways);
                 neighbour.sender.planChanged();
               }
               activateAll();
@@ -395,7 +396,7 @@ public final class Link {
     if (window != null
         && !window.isCapped()
         && !keeper.isFull()
-        && new Pacer().readyAt(window, now, node.clock().speed()) <= now
+        && Pacer.isUsable(window, now, node.clock().speed())
         && ownFault.takeTrial(neighbour.name, window, now)) {
       forConnection(neighbour.name, OwnFault.TRIAL)
           .forEach(datagram -> node.wire().answer(window.to(), datagram));
@@ -425,6 +426,11 @@ public final class Link {
     } else if (leading && frame.equals(OwnFault.TRIAL_ANSWER)) {
       ownFault.trialAnswered(neighbour.name, now);
       neighbour.sender.probeNow();
+    }
+    if ((frame instanceof Frame.Invitation || frame instanceof Frame.Summons) && !keeper.isFull()) {
+      // The way that we use may be the one that has failed.
+      Ways.all(topology, neighbour.name, now)
+          .forEach(way -> sendAside(neighbour, way, new Frame.Probe(true), now));
     }
     if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
@@ -521,7 +527,8 @@ public final class Link {
                 name,
                 new HopReceiver(name, this::arrived, keeper::isFull, memory),
                 newSender(name),
-                new Timing(topology, name, node.clock()),
+                topology,
+                node.clock(),
                 outages));
   }
 
@@ -604,6 +611,7 @@ public final class Link {
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
     untidy.add(neighbour);
+    neighbour.sender.leaveFailedWay(neighbour.timing, now);
     neighbour
         .timing
         .window(now)
@@ -612,7 +620,12 @@ public final class Link {
         .ifPresent(neighbour.timing::setCarrier);
     List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
-      neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+      neighbour
+          .timing
+          .window(now)
+          .map(Window::to)
+          .filter(party -> party.equals(neighbour.name) || !carriesForOthers(party, now))
+          .ifPresent(node.wire()::silent);
     }
     waiting.forEach(lane -> tellOfCap(neighbour, lane, now));
     boolean known = topology.knows(neighbour.name);
@@ -650,6 +663,30 @@ public final class Link {
     }
   }
 
+  private boolean carriesForOthers(String agent, long now) {
+    return neighbours.values().stream()
+        .filter(other -> other.sender.isReached(now))
+        .flatMap(other -> other.timing.window(now).stream())
+        .anyMatch(window -> window.to().equals(agent));
+  }
+
+  /** Sends a small frame by a way that is not in use, if its contact and cap allow that now. */
+  private void sendAside(Neighbour neighbour, Route way, Frame frame, long now) {
+    Window window = topology.firstWindow(way).orElse(null);
+    if (window == null
+        || !leading
+        || !topology.knows(neighbour.name)
+        || neighbour.timing.window(now).filter(used -> used.to().equals(window.to())).isPresent()
+        || !Pacer.isUsable(window, now, node.clock().speed())
+        || (window.isCapped() && !budget(window).isRecorded(window, now))) {
+      return;
+    }
+    byte[] bundle =
+        bundle(neighbour, neighbour.voices(topology.keyring(), frame).getFirst(), frame, now);
+    pacers.computeIfAbsent(window.to(), _ -> new Pacer()).sent(window, bundle.length);
+    node.wire().sendPaid(window.to(), bundle, true, () -> pay(window, bundle.length, now));
+  }
+
   /** However many neighbours are silent, together they get about 200 visits a second. */
   private void planVisit(Neighbour neighbour, long real, long waitMs) {
     Pacer pacer = pacers.get(neighbour.name);
@@ -677,8 +714,15 @@ public final class Link {
     Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
     pacer.setFragmentBytes(neighbour.fragmentBytes(now));
     double wait = pacer.readyAt(window, now, speed) - now;
+    boolean shared = !window.to().equals(neighbour.name) && window.isOpen(now);
     if (wait > 0) {
-      return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+      long waitMs = (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+      if (shared && Double.isFinite(wait)) {
+        pacer.claim(neighbour.name, neighbour.sender.isUrgent(), realMs() + waitMs);
+      }
+      return waitMs;
+    } else if (shared && !pacer.takeTurn(neighbour.name, neighbour.sender.isUrgent(), realMs())) {
+      return 1;
     }
     Budget.Leave leave = leave(neighbour, now);
     neighbour.sender.allow(leave);
@@ -716,9 +760,16 @@ public final class Link {
   }
 
   private void release(Pacer pacer, Window window, long now) {
-    int headers = isConnection(window) ? TCP_OVER_UDP_BYTES + TCPCL_HEAD_BYTES : 0;
-    pacer.release(
-        window, bytes -> !window.isCapped() || budget(window).spend(window, bytes + headers, now));
+    pacer.release(window, bytes -> pay(window, bytes, now));
+  }
+
+  private boolean pay(Window window, int bytes, long now) {
+    return !window.isCapped()
+        || budget(window)
+            .spend(
+                window,
+                bytes + (isConnection(window) ? TCP_OVER_UDP_BYTES + TCPCL_HEAD_BYTES : 0),
+                now);
   }
 
   /** A connection acknowledges each bundle that comes, whatever the cap says. */
@@ -865,6 +916,11 @@ public final class Link {
       watchLoss(neighbour);
       watchCap(neighbour, now);
       keepAlive(neighbour, now);
+      if (neighbour.ways.takeTrial(now)) {
+        topology
+            .between(topology.self(), neighbour.name, now)
+            .ifPresent(planned -> sendAside(neighbour, planned, Ways.TRIAL, now));
+      }
       if (neighbour.receiver.giveUpRide(now)) {
         activate(neighbour, 0);
       }

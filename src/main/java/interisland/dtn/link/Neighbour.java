@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.base.time.MissionClock;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Neighbour {
   final HopReceiver receiver;
   final Keepalive keepalive = new Keepalive();
 
+  final Ways ways = new Ways();
   final BlindAim aim = new BlindAim();
   HopSender sender;
   Timing timing;
@@ -32,12 +34,18 @@ final class Neighbour {
   private long heardAt;
   private byte[] lastTag = {};
 
-  Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
+  Neighbour(
+      String name,
+      HopReceiver receiver,
+      HopSender sender,
+      Topology topology,
+      MissionClock clock,
+      Outages outages) {
     this.outages = outages;
     this.name = name;
     this.receiver = receiver;
     this.sender = sender;
-    this.timing = timing;
+    this.timing = new Timing(topology, name, clock, ways);
   }
 
   /** A bundle with this tag has reached one of our nodes. */
@@ -78,6 +86,7 @@ final class Neighbour {
       case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
       case Frame.SizeAnswer answer when answer.equals(OwnFault.TRIAL_ANSWER) -> {}
+      case Frame.SizeAnswer answer when answer.equals(Ways.TRIAL_ANSWER) -> timing.takePlannedWay();
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.Mark _ -> {} // only the link knows of fragments, and answers
       case Frame.Check _ -> {} // its connection's layer answers

@@ -2,6 +2,8 @@ package interisland.dtn.link;
 
 import interisland.federation.plan.Window;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -18,6 +20,7 @@ final class Pacer {
   /** A datagram is given at most this share of a contact to leave in, so that one always fits. */
   private static final double MOST_OF_A_CONTACT = 0.75;
 
+  private static final long CLAIM_GRACE_MS = 50;
   private static final int LEAST_FRAGMENT_BYTES = 256;
 
   /** Sends a datagram to each of its addresses for which {@code paid} agrees. */
@@ -26,6 +29,11 @@ final class Pacer {
   }
 
   private record Held(byte[] datagram, Outlet outlet) {}
+
+  private record Claim(boolean urgent, long untilRealMs) {}
+
+  /** The neighbours behind this party that wait for its link, in the order of their coming. */
+  private final Map<String, Claim> claims = new LinkedHashMap<>();
 
   private final Queue<Held> held = new ArrayDeque<>();
   private Optional<Integer> fragmentBytes = Optional.empty();
@@ -37,6 +45,11 @@ final class Pacer {
     return MOST_OF_A_CONTACT * capacity >= BundleFraming.MAX_PACKET_BYTES
         ? Optional.empty()
         : Optional.of(Math.max(LEAST_FRAGMENT_BYTES, (int) capacity / 2));
+  }
+
+  /** Whether a datagram could leave now, if no other had. */
+  static boolean isUsable(Window window, long now, double speed) {
+    return new Pacer().readyAt(window, now, speed) <= now;
   }
 
   void setFragmentBytes(Optional<Integer> bytes) {
@@ -60,6 +73,25 @@ final class Pacer {
             MOST_OF_A_CONTACT * (window.endMs() - window.startMs()));
     boolean fits = Math.max(ready, (double) now) + needed + guard <= window.endMs();
     return fits ? ready : Double.POSITIVE_INFINITY;
+  }
+
+  /** Keeps a neighbour's place until shortly after it is due to ask again. */
+  void claim(String neighbour, boolean urgent, long dueRealMs) {
+    claims.put(neighbour, new Claim(urgent, dueRealMs + CLAIM_GRACE_MS));
+  }
+
+  /** Whether the next datagram is this neighbour's. Urgent ones go first, and equals in turn. */
+  boolean takeTurn(String neighbour, boolean urgent, long realMs) {
+    claim(neighbour, urgent, realMs);
+    claims.values().removeIf(claim -> claim.untilRealMs < realMs);
+    boolean anyUrgent = claims.values().stream().anyMatch(Claim::urgent);
+    String first =
+        claims.entrySet().stream()
+            .filter(each -> each.getValue().urgent == anyUrgent)
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    return first.equals(neighbour) && claims.remove(neighbour) != null;
   }
 
   void hold(byte[] datagram, Outlet outlet) {

@@ -43,9 +43,12 @@ final class Timing {
   private final Topology topology;
   private final String neighbour;
   private final MissionClock clock;
+  private final Ways ways;
   private final AgentQueue agents;
   private Optional<Window> window = Optional.empty();
   private long checkedAt = Long.MAX_VALUE;
+  private long searchTimed;
+  private long searchDue;
   private long roundTrip;
   private boolean oneWay;
   private Carrier carrier = Carrier.DATAGRAMS;
@@ -56,7 +59,8 @@ final class Timing {
   /** The least that a deep backlog has, or -1 if that is not worked out for this window. */
   private long deepBytes = -1;
 
-  Timing(Topology topology, String neighbour, MissionClock clock) {
+  Timing(Topology topology, String neighbour, MissionClock clock, Ways ways) {
+    this.ways = ways;
     this.topology = topology;
     this.neighbour = neighbour;
     this.clock = clock;
@@ -70,13 +74,42 @@ final class Timing {
         || window.filter(last -> now >= last.endMs()).isPresent()) {
       checkedAt = now;
       deepBytes = -1;
-      Optional<Route> there = topology.between(topology.self(), neighbour, now);
+      Optional<Route> there = ways.there(topology, neighbour, now);
       window = there.flatMap(topology::firstWindow);
       oneWay = there.filter(route -> back(route.arrivalMs()).isEmpty()).isPresent();
       agents.follow(there.map(Route::legs).orElse(List.of()));
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
     }
     return window;
+  }
+
+  /** See {@link Ways#moveOn}. */
+  boolean takeNextWay(long silentSince, long now) {
+    boolean moved = hasSeveralWays(now) && ways.moveOn(topology, neighbour, silentSince, now);
+    checkedAt = moved ? Long.MAX_VALUE : checkedAt;
+    return moved;
+  }
+
+  /** Whether a probe that left at that time should have been answered. */
+  boolean isSearchDue(long probedAt, long now) {
+    if (probedAt != searchTimed) {
+      searchTimed = probedAt;
+      searchDue = answer(probedAt).map(Answer::overdue).orElse(probedAt + RECHECK_MS);
+    }
+    return now > searchDue || now < probedAt;
+  }
+
+  void answered(long now) {
+    ways.answered(topology, neighbour, now);
+  }
+
+  void takePlannedWay() {
+    ways.trialAnswered();
+    checkedAt = Long.MAX_VALUE;
+  }
+
+  boolean hasSeveralWays(long now) {
+    return Ways.all(topology, neighbour, now).size() > 1;
   }
 
   /** What waits at the agents, if any, through which the {@link #window} at this time leads. */
@@ -199,7 +232,7 @@ final class Timing {
 
   /** Empty if the plan has no way there and back. */
   Optional<Answer> answer(long sentAt) {
-    Route there = topology.between(topology.self(), neighbour, sentAt).orElse(null);
+    Route there = ways.there(topology, neighbour, sentAt).orElse(null);
     Route back = there == null ? null : back(there.arrivalMs()).orElse(null);
     if (there == null || back == null) {
       return Optional.empty();
@@ -224,7 +257,7 @@ final class Timing {
   }
 
   private Optional<Route> back(long time) {
-    return topology.between(neighbour, topology.self(), time);
+    return ways.back(topology, neighbour, time);
   }
 
   private long slowestPacket(Route route) {

@@ -73,7 +73,8 @@ public final class Routes {
     return route(from, to, time, 0, Set.of(), barred);
   }
 
-  private Optional<Route> route(
+  /** The route on which these bytes arrive first, without meeting these parties or links. */
+  public Optional<Route> route(
       String from, String to, long time, long bytes, Set<String> avoid, Set<Leg> barred) {
     if (avoid.contains(to)) {
       return Optional.empty();

@@ -29,7 +29,6 @@ class FailedLinkTest {
   /** It leaves room for the message's check. */
   private static final int SIZE = PIECES * StreamState.PIECE_BYTES - 16;
 
-
   /** The islands a and b, and relays r0, r1 and so on between them, each a little further. */
   private static final class Ladder {
     final Space space;
