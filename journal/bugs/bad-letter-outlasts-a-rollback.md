@@ -15,3 +15,5 @@ Known bug KO21. Found by the simulation, in seed 5119747.
 ## What an independent check then tried
 
 An independent check read the change, and sent messages of many fragments through loss, kills and upgrades. No stream stopped, and no `bad-letter` was seen. It did not produce a message joined from two branches on real processes.
+
+The joined message was [mended later](joined-message-is-read.md).

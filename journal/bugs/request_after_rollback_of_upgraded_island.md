@@ -17,3 +17,5 @@ Script: `request_after_rollback_of_upgraded_island`. Found by the independent ch
 ## What an independent check then tried
 
 An independent check ran the script and its control, on streams that 0.5.0 began, and both passed. Sites at 0.5.0 went on exchanging changes through an upgraded headquarters.
+
+Hashes that began apart were [mended later](rollback-before-first-comparison.md).

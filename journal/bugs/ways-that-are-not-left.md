@@ -8,3 +8,5 @@
 | `daily-gap-of-a-hub` | A change waits for the hub's next contact, beside an open link. | Leaving the hub each day would cost two round trips a day; see `retired_hub_stops_feed_for_good`. | `SilentHubTest.aChangeInAHubsDailyGapTakesTheWayThatIsOpen` |
 | `replies-on-a-thin-link` | A backlog of fetched names keeps to a thin link that is 50 ms quicker. | They share a channel with the replies that hosts wait for; see `thin_direct_link_starves_drain`. | `dtn.stream.KnownBugsTest.aBacklogOfRepliesLeavesAThinWayForAWideOne` |
 | `shared-messages-on-a-thin-link` | So does a backlog for several islands. | Multicast packets are sorted to one custodian as they are stored. | `dtn.stream.KnownBugsTest.aBacklogOfSharedMessagesLeavesAThinWayForAWideOne` |
+
+`replies-on-a-thin-link` was [mended later](replies-on-a-thin-link.md).

@@ -1,0 +1,13 @@
+# A cut behind an agent was never routed round
+
+Script: `cut_behind_agent_is_never_routed_round`. Found by the independent check of the connectors.
+
+**How it showed.** The agent's link to Mars failed, and the way by the same agent and Luna was never taken.
+
+**Cause.** Silence was blamed on our own link to the agent, which barred every way through it.
+
+**Fix.** It is blamed on the last link of each way to that neighbour (`Backlog.lastLegsTo`).
+
+**Tests.** `SeveralAgentsTest.aCutBehindAnAgentIsRoutedRoundThroughTheSameAgent`, which fails without the fix.
+
+**Cost.** If the agent itself is dead, each neighbour behind it must be found silent in its turn.
