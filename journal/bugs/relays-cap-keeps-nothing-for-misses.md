@@ -13,5 +13,6 @@ Known bug KC19, with no script. Found by the check of the caps.
 **Cost.** At most one small bundle in 50 s for each queue, and only while packets meet a binding cap.
 
 **A failed attempt.** At first the relay warned early, by its recent spending, and the origin did not pause. At 22 light minutes the miss still waited: a round trip of changes is on its way before any word can be back.
+The simulation's seed 18 then left a change waiting after a plan had lifted the caps. So a word is ignored unless the hearer's own plan has a cap on that way.
 
 **Still open.** A relay at 0.5 tells nothing. A relay's cap still holds back a site's question about another site.

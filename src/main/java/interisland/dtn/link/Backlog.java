@@ -241,6 +241,13 @@ final class Backlog {
     }
   }
 
+  /** A neighbour may tell of a cap that our newer plan has lifted. */
+  synchronized boolean plansCap(String from, String destination, long now) {
+    return topology.routes().route(from, destination, now).stream()
+        .flatMap(route -> route.hops().stream())
+        .anyMatch(hop -> cap(hop) > 0);
+  }
+
   /** 0 if it has none. */
   private long cap(Hop hop) {
     return topology

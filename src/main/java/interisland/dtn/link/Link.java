@@ -444,6 +444,7 @@ public final class Link {
     } else if (frame instanceof Frame.Ration(long destination, long forMs)) {
       topology
           .name(destination)
+          .filter(name -> backlog.plansCap(neighbour.name, name, now))
           .ifPresent(name -> rations.heard(neighbour.name, name, now + forMs));
     } else if (frame instanceof Frame.Probe(boolean answer)
         && answer
