@@ -6,7 +6,7 @@ Script: `cut_behind_agent_is_never_routed_round`. Found by the independent check
 
 **Cause.** Silence was blamed on our own link to the agent, which barred every way through it.
 
-**Fix.** It is blamed on the last link of each way to that neighbour (`Backlog.lastLegsTo`).
+**Fix.** It is blamed on the last link of each way to that neighbour or on the first if that leaves a quicker detour (`Detour.blamed`). A first attempt always blamed the last. The script's update then arrived, but Mars's request did not, since for Mars the cut link is the first.
 
 **Tests.** `SeveralAgentsTest.aCutBehindAnAgentIsRoutedRoundThroughTheSameAgent`, which fails without the fix.
 

@@ -202,10 +202,10 @@ final class Requests {
       return sent;
     }
     if (checked.add(stream)) {
-      in.raw(3 + Integer.BYTES);
-      in.varint();
+      var _ = in.raw(3 + Integer.BYTES);
+      var _ = in.varint();
     }
-    in.u32();
+    var _ = in.u32();
     return in.raw(in.remaining());
   }
 

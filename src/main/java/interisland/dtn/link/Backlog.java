@@ -22,7 +22,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +125,7 @@ final class Backlog {
   private void findObstructing() {
     obstructing.clear();
     silent.stream().filter(each -> !isOwnLeaf(each)).forEach(obstructing::add);
-    outages.setSilent(obstructing.stream().flatMap(this::lastLegsTo).collect(Collectors.toSet()));
+    outages.setSilent(Detour.blamed(topology, obstructing, clock.now()));
     forgetRoutes();
   }
 
@@ -346,15 +345,6 @@ final class Backlog {
 
   synchronized Hold hold(String neighbour) {
     return holds.getOrDefault(neighbour, Hold.NONE);
-  }
-
-  /** The last link of each way to a neighbour. Those before it may serve others, and be sound. */
-  private Stream<Leg> lastLegsTo(String neighbour) {
-    List<Route> ways =
-        topology.custodians().allBetween(topology.self(), neighbour, clock.now(), List::getLast);
-    return ways.isEmpty()
-        ? Stream.of(new Leg(topology.self(), neighbour))
-        : ways.stream().map(way -> way.legs().getLast());
   }
 
   synchronized List<String> silent() {

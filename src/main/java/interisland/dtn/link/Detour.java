@@ -3,10 +3,13 @@ package interisland.dtn.link;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Routes;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * What failed links mean for one destination.
@@ -45,6 +48,47 @@ record Detour(Set<Leg> obstacles, Optional<Route> route) {
                                 < routes
                                     .arrival(leg.from(), destination, now + outages.lastsMs(leg))
                                     .orElse(Long.MAX_VALUE))));
+  }
+
+  /**
+   * The links that are taken to have failed, as these neighbours are silent. On a way through
+   * agents that is the last, which serves nobody else, unless blaming the first leaves a quicker
+   * detour.
+   */
+  static Set<Leg> blamed(Topology topology, Set<String> silent, long now) {
+    Set<Leg> blamed = new HashSet<>();
+    silent.forEach(neighbour -> blamed.addAll(ends(topology, neighbour, List::getLast, now)));
+    for (String neighbour : silent) {
+      Set<Leg> last = ends(topology, neighbour, List::getLast, now);
+      Set<Leg> first = ends(topology, neighbour, List::getFirst, now);
+      if (!first.equals(last)) {
+        Set<Leg> instead = new HashSet<>(blamed);
+        instead.removeAll(last);
+        instead.addAll(first);
+        if (arrival(topology, neighbour, instead, now)
+            < arrival(topology, neighbour, blamed, now)) {
+          blamed.clear();
+          blamed.addAll(instead);
+        }
+      }
+    }
+    return blamed;
+  }
+
+  private static Set<Leg> ends(
+      Topology topology, String neighbour, Function<List<Leg>, Leg> end, long now) {
+    List<Route> ways = topology.custodians().allBetween(topology.self(), neighbour, now, end);
+    return ways.isEmpty()
+        ? Set.of(new Leg(topology.self(), neighbour))
+        : ways.stream().map(Route::legs).map(end).collect(Collectors.toSet());
+  }
+
+  private static long arrival(Topology topology, String to, Set<Leg> barred, long now) {
+    return topology
+        .routes()
+        .routeWithout(topology.self(), to, now, Set.copyOf(barred))
+        .map(Route::arrivalMs)
+        .orElse(Long.MAX_VALUE);
   }
 
   private static List<Leg> among(Set<Leg> failed, Route route) {

@@ -62,8 +62,11 @@ class SeveralAgentsTest {
     bothBehindOneAgent(RATE, delayMs);
     link("luna", "mars", delayMs);
     space.setDown("ion", "mars", true);
+    mars.write("earth", Channel.REQUEST, 1, 100);
 
     arrives(mars, Channel.DELTA, 4 * delayMs + MINUTE);
+    space.run(MINUTE);
+    assertThat(earth.read("mars", Channel.REQUEST)).isOne();
   }
 
   @Test
