@@ -61,11 +61,11 @@ final class Rationing {
 
   private void converge() {
     Convergence convergence = new Convergence(trial);
-    int day = 0;
-    for (Optional<Violation> owed;
-        (owed = convergence.owedUnderCaps(PLAYED_OF_A_DAY_MS)).isPresent();
-        day++) {
-      if (day == DAYS_TO_CONVERGE) {
+    for (int day = 0; ; day++) {
+      Optional<Violation> owed = convergence.owedUnderCaps(PLAYED_OF_A_DAY_MS);
+      if (owed.isEmpty()) {
+        return;
+      } else if (day == DAYS_TO_CONVERGE) {
         throw new Violation(owed.get(), "the caps are still on");
       }
       trial.referee.note("a day passes, as " + owed.get().getMessage());
