@@ -51,7 +51,7 @@ final class Convergence {
     long usual = usualMs(world);
     long end = world.millis() + (leastMs > usual ? leastMs * 4 / 3 : usual);
     Supplier<String> busiest = world.space.meter();
-    for (Violation owed; (owed = owed()) != null; world.run(POLL_MS)) {
+    for (Violation owed; (owed = owed(true)) != null; world.run(POLL_MS)) {
       if (world.millis() > end) {
         throw new Violation(owed, busiest.get());
       }
@@ -62,11 +62,25 @@ final class Convergence {
     }
   }
 
+  /**
+   * Gives all that is owed so much time, and returns what is left, if anything. Alarms and stories
+   * do not count, as a cap that binds rightly raises some, and makes answers stale.
+   */
+  Optional<Violation> owedUnderCaps(long forMs) {
+    long end = world.millis() + forMs;
+    for (Violation owed; (owed = owed(false)) != null; world.run(POLL_MS)) {
+      if (world.millis() > end) {
+        return Optional.of(owed);
+      }
+    }
+    return Optional.empty();
+  }
+
   static long usualMs(World world) {
     return Math.max(100_000, (long) (15 * World.MINUTE / world.speed));
   }
 
-  private @Nullable Violation owed() {
+  private @Nullable Violation owed(boolean uncapped) {
     for (Site site : world.sites()) {
       for (Machine machine : site.voters()) {
         if (!machine.serves()) {
@@ -87,18 +101,18 @@ final class Convergence {
       return new Violation(
           Invariant.PROGRESS, unwritten.iterator().next().apex + " takes no update");
     }
-    if (!untold.isEmpty()) {
+    if (uncapped && !untold.isEmpty()) {
       return new Violation(Invariant.PROGRESS, untold.getFirst());
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
-        .map(this::owed)
+        .map(machine -> owed(machine, uncapped).or(() -> alarm(machine).filter(_ -> uncapped)))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
   }
 
-  private Optional<Violation> owed(Machine machine) {
+  private Optional<Violation> owed(Machine machine, boolean uncapped) {
     var island = machine.gateway().island();
     Zones zones = island.state().view().zones();
     List<ZonePattern> patterns = island.feeds().status().patterns();
@@ -144,7 +158,7 @@ final class Convergence {
               machine + " never agrees on keys and plans: " + island.directory().status()));
     }
     Optional<String> waiting = trial.hosts(machine.site).holders.anyWaiting();
-    if (waiting.isPresent() || island.tickets().open() > 0) {
+    if (waiting.isPresent() || (uncapped && island.tickets().open() > 0)) {
       return Optional.of(
           new Violation(
               Invariant.P6_TICKET_ANSWERED_ONCE,
@@ -157,6 +171,10 @@ final class Convergence {
               Invariant.P6_TICKET_ANSWERED_ONCE,
               machine + " has no answer left to " + reopened.get()));
     }
+    return Optional.empty();
+  }
+
+  private static Optional<Violation> alarm(Machine machine) {
     return machine.alarms().active().stream()
         .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()

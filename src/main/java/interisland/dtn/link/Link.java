@@ -9,6 +9,7 @@ import interisland.base.time.MissionClock;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.federation.plan.Leg;
+import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -85,6 +85,11 @@ public final class Link {
   /** How much longer a TCP header usually is. */
   private static final int TCP_OVER_UDP_BYTES = 24;
 
+  private static final int TCPCL_HEAD_BYTES = 35;
+
+  /** TCP's acknowledgement and TCPCL's, with their headers. */
+  private static final int TCPCL_ACK_BYTES = 52 + 70;
+
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -118,7 +123,7 @@ public final class Link {
   private final Map<String, Batcher> batchers = new HashMap<>();
   private final Map<String, Budget> budgets = new HashMap<>();
   private final Set<Budget> spent = new LinkedHashSet<>();
-  private final Set<String> rationed = ConcurrentHashMap.newKeySet();
+  private final Rations rations = new Rations();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
@@ -130,6 +135,9 @@ public final class Link {
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
+  /** See {@link Frame.Acceptance}. It is 0 until it is needed. */
+  private int run;
+
   public Link(Topology topology, Custody custody, Keeper keeper, Surroundings node) {
     this.topology = topology;
     this.custody = custody;
@@ -137,7 +145,7 @@ public final class Link {
     this.node = node;
     this.steps = new ClockSteps(node.loop(), node.clock());
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
-    this.backlog = new Backlog(topology, node.clock(), outages);
+    this.backlog = new Backlog(topology, node.clock(), outages, rations);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
     node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
     node.wire()
@@ -153,8 +161,9 @@ public final class Link {
         .execute(
             () -> {
               topology = next;
+              rations.forgetHeard(); // the new plan may have lifted them
               for (Neighbour neighbour : neighbours.values()) {
-                neighbour.timing = new Timing(next, neighbour.name, node.clock());
+                neighbour.timing = new Timing(next, neighbour.name, node.clock(), neighbour.ways);
                 neighbour.sender.planChanged();
               }
               activateAll();
@@ -233,7 +242,10 @@ public final class Link {
 
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
-    return isHeldByCap(destination, priority) ? 0 : backlog.room(destination, priority);
+    // Changes that are written later share one message.
+    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, priority)
+        ? 0
+        : backlog.room(destination, priority);
   }
 
   /**
@@ -241,14 +253,15 @@ public final class Link {
    * call.
    */
   public Optional<String> openWay(String destination, int priority) {
-    return isHeldByCap(destination, priority)
+    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, Packet.REPLY_PRIORITY)
         ? Optional.empty()
         : backlog.openWay(destination, priority);
   }
 
-  /** Changes that are written later share one message. */
+  /** Whether such packets would leave by a link of ours whose cap binds. */
   private boolean isHeldByCap(String destination, int priority) {
-    return priority >= Packet.BULK_PRIORITY && isRationed(destination);
+    return !rations.isEmpty()
+        && backlog.custodian(destination, priority).filter(rations::binds).isPresent();
   }
 
   /** How many of a lane's packets wait to leave. Any thread may call. */
@@ -256,10 +269,14 @@ public final class Link {
     return backlog.count(lane);
   }
 
-  /** Whether the cap of the way there has only its urgent share left. Any thread may call. */
+  /** Whether a cap on the way there has only its urgent share left. Any thread may call. */
   public boolean isRationed(String destination) {
-    return !rationed.isEmpty()
-        && backlog.custodian(destination).filter(rationed::contains).isPresent();
+    return rations.awaitsWord(destination, node.clock().now())
+        || (!rations.isEmpty()
+            && backlog
+                .custodian(destination)
+                .filter(next -> backlog.isCapped(next, destination))
+                .isPresent());
   }
 
   /** See {@link Notices#isOutOfReach}. Any thread may call. */
@@ -328,8 +345,10 @@ public final class Link {
     ownFault.heardHere(neighbour.name, now);
     if (leading) {
       hearsay.had(opened);
+      countAcknowledgement(neighbour, now);
     } else {
       hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
+      tryForLeader(neighbour, now);
     }
     long confirmed = neighbour.sender.confirmed();
     take(neighbour, opened.frame(), opened.tag(), datagram.length, now);
@@ -371,6 +390,23 @@ public final class Link {
     }
   }
 
+  /** Only the leader counts a cap, so a follower sends nothing under one. */
+  private void tryForLeader(Neighbour neighbour, long now) {
+    Window window = isSilent(neighbour) ? neighbour.timing.window(now).orElse(null) : null;
+    if (window != null
+        && !window.isCapped()
+        && !keeper.isFull()
+        && Pacer.isUsable(window, now, node.clock().speed())
+        && ownFault.takeTrial(neighbour.name, window, now)) {
+      forConnection(neighbour.name, OwnFault.TRIAL)
+          .forEach(datagram -> node.wire().answer(window.to(), datagram));
+    }
+  }
+
+  private boolean isSilent(Neighbour neighbour) {
+    return leading ? neighbour.sender.isSilent() : custody.silent().contains(neighbour.name);
+  }
+
   /** See {@link OwnFault}. */
   private boolean isWitness(String party) {
     return topology.knows(party)
@@ -385,13 +421,31 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (!neighbour.sender.isSilent()) {
+    if (!isSilent(neighbour)) {
       ownFault.dismiss(neighbour.name);
+    } else if (leading && frame.equals(OwnFault.TRIAL_ANSWER)) {
+      ownFault.trialAnswered(neighbour.name, now);
+      neighbour.sender.probeNow();
+    }
+    if ((frame instanceof Frame.Invitation || frame instanceof Frame.Summons) && !keeper.isFull()) {
+      // The way that we use may be the one that has failed.
+      Ways.all(topology, neighbour.name, now)
+          .forEach(way -> sendAside(neighbour, way, new Frame.Probe(true), now));
     }
     if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
     } else if (frame instanceof Frame.Invitation) {
-      answerOutsidePlan(neighbour, now);
+      answerOutsidePlan(neighbour, neighbour.name, now);
+    } else if (frame instanceof Frame.Summons(long via, long until, int unlessRun)) {
+      topology
+          .name(via)
+          .filter(_ -> now < until && (run == 0 || run != unlessRun))
+          .ifPresent(party -> answerOutsidePlan(neighbour, party, now));
+    } else if (frame instanceof Frame.Ration(long destination, long forMs)) {
+      topology
+          .name(destination)
+          .filter(name -> backlog.plansCap(neighbour.name, name, now))
+          .ifPresent(name -> rations.heard(neighbour.name, name, now + forMs));
     } else if (frame instanceof Frame.Probe(boolean answer)
         && answer
         && isWitness(neighbour.name)) {
@@ -474,7 +528,8 @@ public final class Link {
                 name,
                 new HopReceiver(name, this::arrived, keeper::isFull, memory),
                 newSender(name),
-                new Timing(topology, name, node.clock()),
+                topology,
+                node.clock(),
                 outages));
   }
 
@@ -557,6 +612,7 @@ public final class Link {
   /** Returns whether anything can be sent to the neighbour. */
   private boolean prepare(Neighbour neighbour, long now) {
     untidy.add(neighbour);
+    neighbour.sender.leaveFailedWay(neighbour.timing, now);
     neighbour
         .timing
         .window(now)
@@ -565,13 +621,71 @@ public final class Link {
         .ifPresent(neighbour.timing::setCarrier);
     List<CustodyQueue> waiting = backlog.lanesOf(neighbour.name, now);
     if (neighbour.sender.prepare(waiting, neighbour.timing, now)) {
-      neighbour.timing.window(now).ifPresent(window -> node.wire().silent(window.to()));
+      neighbour
+          .timing
+          .window(now)
+          .map(Window::to)
+          .filter(party -> party.equals(neighbour.name) || !carriesForOthers(party, now))
+          .ifPresent(node.wire()::silent);
     }
+    waiting.forEach(lane -> tellOfCap(neighbour, lane, now));
     boolean known = topology.knows(neighbour.name);
     if (!known && !waiting.isEmpty()) {
       envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
     }
     return known;
+  }
+
+  /**
+   * A stream is read in order, so only its source can keep a cap's share for misses, or send the
+   * rest by another way. The word goes back to it from hop to hop.
+   */
+  private void tellOfCap(Neighbour next, CustodyQueue lane, long now) {
+    Window window = next.timing.window(now).filter(Window::isCapped).orElse(null);
+    if ((window == null && rations.isEmpty())
+        || lane.priority() < Packet.REPLY_PRIORITY
+        || lane.previous().equals(topology.self())
+        || lane.previous().equals(next.name)
+        || !topology.knows(lane.previous())
+        || !topology.has(lane.destination())) {
+      return;
+    }
+    long replies = lane.priority() == Packet.REPLY_PRIORITY ? backlog.count(lane) : 0;
+    long until =
+        Math.max(
+            rations.beyondUntil(next.name, lane.destination()),
+            window == null ? 0 : budget(window).easesAt(window, replies, now));
+    Neighbour previous = neighbour(lane.previous());
+    if (until > now
+        && previous.timing.window(now).isPresent()
+        && rations.takeTelling(lane, custody.next(lane), now)) {
+      previous.tell(new Frame.Ration(topology.number(lane.destination()), until - now));
+      activate(previous, 0);
+    }
+  }
+
+  private boolean carriesForOthers(String agent, long now) {
+    return neighbours.values().stream()
+        .filter(other -> other.sender.isReached(now))
+        .flatMap(other -> other.timing.window(now).stream())
+        .anyMatch(window -> window.to().equals(agent));
+  }
+
+  /** Sends a small frame by a way that is not in use, if its contact and cap allow that now. */
+  private void sendAside(Neighbour neighbour, Route way, Frame frame, long now) {
+    Window window = topology.firstWindow(way).orElse(null);
+    if (window == null
+        || !leading
+        || !topology.knows(neighbour.name)
+        || neighbour.timing.window(now).filter(used -> used.to().equals(window.to())).isPresent()
+        || !Pacer.isUsable(window, now, node.clock().speed())
+        || (window.isCapped() && !budget(window).isRecorded(window, now))) {
+      return;
+    }
+    byte[] bundle =
+        bundle(neighbour, neighbour.voices(topology.keyring(), frame).getFirst(), frame, now);
+    pacers.computeIfAbsent(window.to(), _ -> new Pacer()).sent(window, bundle.length);
+    node.wire().sendPaid(window.to(), bundle, true, () -> pay(window, bundle.length, now));
   }
 
   /** However many neighbours are silent, together they get about 200 visits a second. */
@@ -601,8 +715,15 @@ public final class Link {
     Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
     pacer.setFragmentBytes(neighbour.fragmentBytes(now));
     double wait = pacer.readyAt(window, now, speed) - now;
+    boolean shared = !window.to().equals(neighbour.name) && window.isOpen(now);
     if (wait > 0) {
-      return (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+      long waitMs = (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+      if (shared && Double.isFinite(wait)) {
+        pacer.claim(neighbour.name, neighbour.sender.isUrgent(), realMs() + waitMs);
+      }
+      return waitMs;
+    } else if (shared && !pacer.takeTurn(neighbour.name, neighbour.sender.isUrgent(), realMs())) {
+      return 1;
     }
     Budget.Leave leave = leave(neighbour, now);
     neighbour.sender.allow(leave);
@@ -640,7 +761,31 @@ public final class Link {
   }
 
   private void release(Pacer pacer, Window window, long now) {
-    pacer.release(window, bytes -> !window.isCapped() || budget(window).spend(window, bytes, now));
+    pacer.release(window, bytes -> pay(window, bytes, now));
+  }
+
+  private boolean pay(Window window, int bytes, long now) {
+    return !window.isCapped()
+        || budget(window)
+            .spend(
+                window,
+                bytes + (isConnection(window) ? TCP_OVER_UDP_BYTES + TCPCL_HEAD_BYTES : 0),
+                now);
+  }
+
+  /** A connection acknowledges each bundle that comes, whatever the cap says. */
+  private void countAcknowledgement(Neighbour neighbour, long now) {
+    if (neighbour.timing.carrier() != Carrier.DATAGRAMS) {
+      neighbour
+          .timing
+          .window(now)
+          .filter(Window::isCapped)
+          .ifPresent(window -> budget(window).count(window, TCPCL_ACK_BYTES, now));
+    }
+  }
+
+  private boolean isConnection(Window window) {
+    return node.wire().carrier(window.to()) != Carrier.DATAGRAMS;
   }
 
   /** Chooses which of a party's addresses get the datagrams of a frame. */
@@ -700,8 +845,11 @@ public final class Link {
         leading && window != null && window.isCapped()
             ? budget(window).leave(window, now)
             : Budget.Leave.ALL;
-    var _ =
-        leave == Budget.Leave.ALL ? rationed.remove(neighbour.name) : rationed.add(neighbour.name);
+    if (window == null || leave == Budget.Leave.ALL) {
+      rations.lift(neighbour.name);
+    } else {
+      rations.set(neighbour.name, leave, budget(window).easesAt(window, 0, now));
+    }
     return leave;
   }
 
@@ -712,13 +860,14 @@ public final class Link {
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
-  private void answerOutsidePlan(Neighbour neighbour, long now) {
+  private void answerOutsidePlan(Neighbour neighbour, String via, long now) {
     if (leading
         && !keeper.isFull()
         && topology.knows(neighbour.name)
         && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
-      datagrams(neighbour, new Frame.Probe(true), now)
-          .forEach(datagram -> node.wire().answer(neighbour.name, datagram));
+      run = run == 0 ? node.random().nextInt() | 1 : run;
+      datagrams(neighbour, new Frame.Acceptance(run), now)
+          .forEach(datagram -> node.wire().answer(via, datagram));
     }
   }
 
@@ -755,6 +904,7 @@ public final class Link {
     envelopes.clearOldAlarms(topology, now);
     outages.pass(PROGRESS_MS);
     hearsay.mentionAgain();
+    rations.passTime(now);
     for (int i = Math.min(TIDIED_IN_TURN, neighbours.size()); i > 0; i--) {
       lastTidied =
           Objects.requireNonNullElse(neighbours.higherKey(lastTidied), neighbours.firstKey());
@@ -767,6 +917,11 @@ public final class Link {
       watchLoss(neighbour);
       watchCap(neighbour, now);
       keepAlive(neighbour, now);
+      if (neighbour.ways.takeTrial(now)) {
+        topology
+            .between(topology.self(), neighbour.name, now)
+            .ifPresent(planned -> sendAside(neighbour, planned, Ways.TRIAL, now));
+      }
       if (neighbour.receiver.giveUpRide(now)) {
         activate(neighbour, 0);
       }
@@ -795,7 +950,7 @@ public final class Link {
 
   private void watchCap(Neighbour neighbour, long now) {
     String waiting = neighbour.sender.heldByCap();
-    if (!rationed.contains(neighbour.name)
+    if (!rations.binds(neighbour.name)
         || leave(neighbour, now) == Budget.Leave.ALL
         || !topology.knows(neighbour.name)) {
       node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
