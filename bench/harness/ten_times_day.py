@@ -117,7 +117,9 @@ def run(options: Namespace, workload: Workload, home: Path) -> Figures:
             day.LATE: not figures["on_time"],
         }
         if not options.load_only:
-            day.skip_until(lab, lambda: not any(lab.status(s)["tickets_open"] for s in alive))
+            faults["tickets stayed open"] = not day.skip_until(
+                lab, lambda: not any(lab.status(s)["tickets_open"] for s in alive)
+            )
             note("reading every host's inbox")
             urls = list(map(lab.url, alive))
             count, bad = tickets.check(given, workload, urls, ten_times.INBOX_READERS)

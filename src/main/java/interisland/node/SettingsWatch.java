@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -52,6 +53,9 @@ final class SettingsWatch {
 
   /** What the files of the edited {@code zones} hold, once they are being read. */
   private @Nullable CompletableFuture<ZoneEdits> zoneEdits;
+
+  /** The last renewal of the {@link ZoneNotes}. Only {@link #use} touches it. */
+  private CompletableFuture<?> noting = CompletableFuture.completedFuture(true);
 
   /** The directory as it was last compared with the federation file, and what differed. */
   private @Nullable Federation compared;
@@ -89,7 +93,7 @@ final class SettingsWatch {
     island.state().loop().repeat(PAUSE_MS, this::look);
   }
 
-  /** Any thread may call. */
+  /** For the thread that polls the config. */
   void use(NodeConfig edited) {
     Set<Setting> next = Setting.allOf(edited);
     island
@@ -103,6 +107,14 @@ final class SettingsWatch {
               compared = null;
               ordered.clear();
               look();
+            });
+    // A folder may have 100,000 files, and the next edit must not wait for those.
+    noting =
+        noting.handleAsync(
+            (_, _) -> {
+              Set<Setting> noted = Objects.requireNonNullElse(SettingsFile.read(folder), Set.of());
+              ZoneNotes.renew(folder, zonePaths(next), zonePaths(noted));
+              return true;
             });
   }
 
@@ -206,7 +218,10 @@ final class SettingsWatch {
         // The zones of a path that has gone may now be named by any other.
         read.addAll(zonePaths(configured));
       }
-      zoneEdits = CompletableFuture.supplyAsync(() -> ZoneEdits.read(read));
+      Set<String> present = zonePaths(configured);
+      zoneEdits =
+          CompletableFuture.supplyAsync(
+              () -> ZoneEdits.read(read, ZoneNotes.ofRemoved(folder, present)));
       var _ = zoneEdits.thenRunAsync(this::look, island.state().loop());
       return paths;
     }
@@ -264,6 +279,7 @@ final class SettingsWatch {
 
   private Set<Setting> inForce() {
     Set<Setting> all = new HashSet<>();
+    all.add(Setting.site(config));
     FeedStatus feeds = island.feeds().status();
     feeds.hidden().forEach(pattern -> all.add(Setting.hide(pattern)));
     feeds.patterns().forEach(pattern -> all.add(Setting.replicate(pattern)));

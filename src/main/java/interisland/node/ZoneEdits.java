@@ -27,8 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param unreadable the paths of which some file could not be read
  */
 record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
-  /** Reads the start of each file, so it is not for the state loop. */
-  static ZoneEdits read(Collection<String> paths) {
+  /**
+   * Reads the start of each file, so it is not for the state loop.
+   *
+   * @param noted what some paths held before, which counts if they hold nothing now
+   */
+  static ZoneEdits read(Collection<String> paths, Map<String, List<Name>> noted) {
     ZoneEdits edits = new ZoneEdits(new HashMap<>(), new HashSet<>());
     for (String path : paths) {
       List<Name> found = new ArrayList<>();
@@ -38,26 +42,58 @@ record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
       } catch (Refusal | InvalidPathException _) {
         edits.unreadable.add(path);
       }
+      if (found.isEmpty() && found.addAll(noted.getOrDefault(path, List.of()))) {
+        edits.unreadable.remove(path);
+      }
     }
     return edits;
   }
 
-  /** The settled items, with each path that has only moved, as with its site, in its new place. */
+  /** The settled items, with each path that has only moved with its site in its new place. */
   static Set<Setting> followMoves(Set<Setting> settled, Set<Setting> configured) {
+    Path from = siteOf(settled);
+    Path to = siteOf(configured);
     return settled.stream()
         .map(
             old ->
                 old.key().equals(Setting.ZONES) && !configured.contains(old)
-                    ? configured.stream().filter(now -> hasMoved(old, now)).findFirst().orElse(old)
+                    ? configured.stream()
+                        .filter(now -> hasMoved(old, from, now, to))
+                        .findFirst()
+                        .orElse(old)
                     : old)
         .collect(Collectors.toSet());
   }
 
-  private static boolean hasMoved(Setting old, Setting now) {
-    return now.key().equals(old.key())
-        && now.digest().equals(old.digest())
-        && new File(now.subject()).getName().equals(new File(old.subject()).getName())
-        && !new File(old.subject()).exists();
+  private static @Nullable Path siteOf(Set<Setting> settings) {
+    return settings.stream()
+        .filter(each -> each.key().equals(Setting.SITE))
+        .findAny()
+        .map(ZoneEdits::pathOf)
+        .orElse(null);
+  }
+
+  /** Null for what a damaged record has in place of an absolute path. */
+  private static @Nullable Path pathOf(Setting setting) {
+    try {
+      Path path = Path.of(setting.subject());
+      return path.isAbsolute() ? path : null;
+    } catch (InvalidPathException _) {
+      return null;
+    }
+  }
+
+  private static boolean hasMoved(
+      Setting old, @Nullable Path from, Setting now, @Nullable Path to) {
+    if (!now.key().equals(old.key()) || !now.digest().equals(old.digest())) {
+      return false;
+    }
+    Path was = pathOf(old);
+    // A record of 0.5 or earlier does not say where the site was.
+    return (from == null || to == null || was == null)
+        ? (new File(now.subject()).getName().equals(new File(old.subject()).getName())
+            && !new File(old.subject()).exists())
+        : to.resolve(from.relativize(was)).normalize().equals(pathOf(now));
   }
 
   /**
@@ -68,11 +104,13 @@ record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
   Set<String> differing(List<ZoneSource> sources, Set<String> before, String island, Zones zones) {
     Set<String> differing = new HashSet<>();
     Set<String> removed = new HashSet<>(apexes.keySet());
+    sources.forEach(source -> removed.remove(source.subject()));
+    Set<Name> namedBefore = new HashSet<>();
+    removed.forEach(path -> namedBefore.addAll(apexes.getOrDefault(path, List.of())));
     Set<Name> named = new HashSet<>();
     for (ZoneSource source : sources) {
       String path = source.subject();
-      removed.remove(path);
-      // If only the bound is new, a zone that an order has removed need not come back.
+      // If only its bound or its place is new, a zone that an order has removed need not come back.
       boolean isNew = !before.contains(path);
       if (unreadable.contains(path)) {
         differing.add(path);
@@ -80,7 +118,9 @@ record ZoneEdits(Map<String, List<Name>> apexes, Set<String> unreadable) {
       for (Name apex : apexes.getOrDefault(path, List.of())) {
         named.add(apex);
         Zone zone = own(apex, island, zones);
-        if (zone == null ? isNew : zone.info().staleAfterMs() != source.staleAfterMs()) {
+        if (zone == null
+            ? (isNew && !namedBefore.contains(apex))
+            : zone.info().staleAfterMs() != source.staleAfterMs()) {
           differing.add(path);
         }
       }

@@ -25,6 +25,23 @@ class ZoneEditsTest {
     assertThat(ZoneEdits.followMoves(old, moved)).isEqualTo(old);
   }
 
+  @Test
+  void aPathMustKeepItsPlaceInTheSite() throws IOException {
+    Set<Setting> old = site("old", "old/z");
+    assertThat(ZoneEdits.followMoves(old, site("old", "old/v2/z"))).isEqualTo(old);
+    assertThat(ZoneEdits.followMoves(old, site("new", "new/v2/z"))).isEqualTo(old);
+
+    Files.createDirectories(folder.resolve("old/z"));
+    assertThat(ZoneEdits.followMoves(old, site("copy", "copy/z")))
+        .containsAll(zones("copy/z", "00"));
+  }
+
+  private Set<Setting> site(String site, String path) {
+    return Set.of(
+        new Setting("site", folder.resolve(site).toString(), ""),
+        zones(path, "00").iterator().next());
+  }
+
   private Set<Setting> zones(String path, String digest) {
     return Set.of(new Setting(Setting.ZONES, folder.resolve(path).toString(), digest));
   }

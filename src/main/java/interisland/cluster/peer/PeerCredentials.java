@@ -15,15 +15,18 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * What a node shows its peers, and whom it accepts as one. The first three values are PEM text.
@@ -35,6 +38,9 @@ import javax.net.ssl.X509TrustManager;
  */
 public record PeerCredentials(
     String certificate, String privateKey, String trusted, Set<String> names) {
+  private static final String UNNAMED =
+      "the certificate in [peer_tls] names no gateway or host under [members], so only gateways that share it accept it. Replace it, or list every gateway's certificate in `trusted` on every gateway";
+
   public PeerCredentials(String certificate, String privateKey, String trusted) {
     this(certificate, privateKey, trusted, Set.of());
   }
@@ -68,11 +74,38 @@ public record PeerCredentials(
     try {
       return peerNames().admit(certificates(certificate)[0])
           ? Optional.empty()
-          : Optional.of(
-              "the certificate in [peer_tls] names no gateway or host under [members], so only gateways that share it accept it. Replace it, or list every gateway's certificate in `trusted` on every gateway");
+          : Optional.of(UNNAMED);
     } catch (CertificateException e) {
       return Optional.of("[peer_tls] cannot be read: " + e.getMessage());
     }
+  }
+
+  /**
+   * Like {@link #fault}, but it does not take this node's own list for its peers'. Where an
+   * authority is trusted, a certificate that names no member needs one listed for every member.
+   */
+  public Optional<String> faultAmong(int members) {
+    try {
+      Certificate own = certificates(certificate)[0];
+      List<X509Certificate> listed =
+          Stream.of(certificates(trusted)).distinct().map(X509Certificate.class::cast).toList();
+      List<X500Principal> issuers =
+          Stream.of(certificates(certificate))
+              .map(X509Certificate.class::cast)
+              .filter(each -> !each.getIssuerX500Principal().equals(each.getSubjectX500Principal()))
+              .map(X509Certificate::getIssuerX500Principal)
+              .toList();
+      long authorities =
+          listed.stream().filter(each -> issuers.contains(each.getSubjectX500Principal())).count();
+      if (authorities > 0
+          && listed.size() - authorities < members
+          && !new PeerNames(Set.of(), names).admit(own)) {
+        return Optional.of(UNNAMED + ". If all share this one, it must be replaced");
+      }
+    } catch (CertificateException _) {
+      // The other check words that.
+    }
+    return fault();
   }
 
   private PeerNames peerNames(Certificate... alsoListed) throws CertificateException {

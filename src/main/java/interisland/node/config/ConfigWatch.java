@@ -12,11 +12,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,9 @@ public final class ConfigWatch {
   private NodeConfig config;
   private List<Object> seen = List.of();
   private int pollsToRetry;
+
+  /** The stamps of the node's own files when a config was last taken on. */
+  private List<Object> taken = List.of();
 
   /** A start bears some faults that the taker refuses, so only a poll shows a config to be good. */
   private boolean hadGoodConfig;
@@ -69,6 +74,7 @@ public final class ConfigWatch {
     pollsToRetry = 0;
     boolean first = seen.isEmpty();
     seen = stamps;
+    List<Object> own = stamps.subList(0, config.ownFiles().size());
     try {
       NodeConfig next = NodeConfig.read(config.file());
       if (!next.party().name().equals(config.party().name())
@@ -79,7 +85,17 @@ public final class ConfigWatch {
           readAtStart(next).entrySet().stream()
               .filter(entry -> !entry.getValue().equals(started.get(entry.getKey())))
               .map(entry -> ignored(entry.getKey(), entry.getKey() + " takes a restart"))
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
+      if (next.gateway().isEmpty() && own.equals(taken)) {
+        // A relay acts on what it takes, and a plan that is half written may be a valid one.
+        if (!Setting.itemsOf(next.federation()).equals(Setting.itemsOf(config.federation()))) {
+          ignored.add(
+              ignored("plans", "a relay takes an edited plan once you touch its federation file"));
+        }
+        alarms.clear(ALARM, config.node());
+        restarts.set(ignored);
+        return;
+      }
       boolean whole =
           !first
               && ignored.isEmpty()
@@ -87,6 +103,7 @@ public final class ConfigWatch {
       config = next;
       taker.accept(next);
       hadGoodConfig = true;
+      taken = own;
       alarms.clear(ALARM, config.node());
       restarts.set(ignored);
       if (whole) {

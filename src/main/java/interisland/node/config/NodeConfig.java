@@ -68,6 +68,11 @@ public record NodeConfig(
     return sources.get(2);
   }
 
+  /** The sources, without the plans that the federation file names. */
+  List<Path> ownFiles() {
+    return sources.subList(0, 3);
+  }
+
   private static NodeConfig read(Section top, Function<Path, FederationFile.Contents> federations) {
     FederationFile.Contents contents = federations.apply(top.key("federation").path());
     Federation federation = contents.federation();
@@ -94,9 +99,8 @@ public record NodeConfig(
       Secrets.Island island =
           secrets.island().orElseThrow(() -> top.key("secrets").fault("has no island_secret"));
       gateway = Optional.of(GatewayConfig.read(top, node, island));
-      // A relay acts on what it reads, and a plan that is half written may be a valid one.
-      sources.addAll(contents.plans());
     }
+    sources.addAll(contents.plans());
     LinkAddresses addresses =
         LinkAddresses.read(
             top,

@@ -35,8 +35,12 @@ public record Setting(String key, String subject, String digest) {
   public static final String ZONES = "zones";
   public static final String FEDERATION = "federation";
 
+  /** It is no key, but the config's folder. That tells a moved site from an edited path. */
+  public static final String SITE = "site";
+
   /** The keys whose lines are rightly left as they are when orders change the island. */
-  private static final Set<String> MAY_LAG = Set.of(ZONES, "members", FEDERATION, "party_keys");
+  private static final Set<String> MAY_LAG =
+      Set.of(ZONES, "members", FEDERATION, "party_keys", SITE);
 
   /** A setting that is read from a damaged file may lack a field. */
   public Setting {
@@ -48,6 +52,7 @@ public record Setting(String key, String subject, String digest) {
   public static Set<Setting> allOf(NodeConfig config) {
     GatewayConfig gateway = config.gateway().orElseThrow();
     Set<Setting> all = new LinkedHashSet<>();
+    all.add(site(config));
     gateway.replicate().forEach(pattern -> all.add(replicate(pattern)));
     all.add(
         ticketLimit(
@@ -89,6 +94,10 @@ public record Setting(String key, String subject, String digest) {
                 Collectors.groupingBy(
                     each -> "contacts from " + each.from() + " to " + each.to())));
     return items;
+  }
+
+  public static Setting site(NodeConfig config) {
+    return of(SITE, config.file().resolveSibling("").normalize(), "");
   }
 
   public static Setting member(Member member) {

@@ -22,6 +22,7 @@ import interisland.node.config.Scenario;
 import interisland.node.config.Secrets;
 import interisland.node.config.Section;
 import interisland.node.config.ZoneSource;
+import interisland.node.convert.Launcher;
 import interisland.node.recovery.NewSiteMark;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
@@ -180,7 +181,22 @@ final class CheckCommand implements Callable<Integer> {
     }
   }
 
+  /** Until the switch an earlier program runs the node, and that knows fewer keys. */
+  private static void askEarlierProgram(Launcher program, NodeConfig config) {
+    NodeCommand.requireFitFor(program, config);
+    try {
+      program.run("check", config.file().toString());
+    } catch (IOException e) {
+      throw Refusal.invalid(
+          "this node has not switched to this version yet, and " + e.getMessage());
+    }
+  }
+
   private static String node(NodeConfig config, List<String> warnings) {
+    if (Files.isDirectory(config.data()) && Files.isReadable(config.data())) {
+      Launcher.earlierOwnerOf(config.data())
+          .ifPresent(program -> askEarlierProgram(program, config));
+    }
     if (!Files.isDirectory(config.data())) {
       if (NewSiteMark.exists(config)) {
         config.requireFoundingKey();

@@ -100,7 +100,7 @@ final class NamesCommand {
 
     @Override
     String describe(JsonNode result) {
-      return "Names dropped: %d. Each is served until its origin has agreed, a round trip from now."
+      return "Names dropped: %d. One that a partial replica answers is served until its origin has agreed, a round trip from now."
           .formatted(result.path("dropped").asLong());
     }
   }

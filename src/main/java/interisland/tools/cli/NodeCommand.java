@@ -4,7 +4,6 @@ import interisland.base.health.Refusal;
 import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
-import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.PeerReach;
 import interisland.node.convert.Launcher;
@@ -57,14 +56,8 @@ final class NodeCommand implements Callable<Integer> {
   static int run(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
     Optional<Launcher> owner = Launcher.earlierRunnerOf(config.data());
-    if (owner.equals(Optional.of(Launcher.LAST_0_4))) {
-      // That program would let its island switch, and the members could then not connect.
-      Optional<String> fault = config.gateway().flatMap(GatewayConfig::certificateFault);
-      if (fault.isPresent()) {
-        throw Refusal.invalid(fault.get() + ". Until then, run the earlier package");
-      }
-    }
     if (owner.isPresent()) {
+      requireFitFor(owner.get(), config);
       // The earlier programs have no alarm for this.
       config
           .gateway()
@@ -88,6 +81,18 @@ final class NodeCommand implements Callable<Integer> {
           e);
     }
     return 0;
+  }
+
+  /** The last 0.4 would let its island switch, though the members could then not connect. */
+  static void requireFitFor(Launcher program, NodeConfig config) {
+    Optional<String> fault =
+        config
+            .gateway()
+            .filter(own -> program == Launcher.LAST_0_4 && own.members().size() > 1)
+            .flatMap(own -> own.peerTls().faultAmong(own.members().size()));
+    if (fault.isPresent()) {
+      throw Refusal.invalid(fault.get() + ". Until then, run the earlier package");
+    }
   }
 
   private static String ports(NodeConfig config) {

@@ -45,8 +45,22 @@ class RealLinkTest {
     assertThat(deliver(messages)).as("ten minutes of payload").isLessThan(14 * MINUTE);
     long untilItIsKnown = PLANNED / 8 * (4 * delayMs + SECOND) / SECOND;
     assertThat(there.bytes + there.spareBytes)
-        .isLessThan(Math.min(messages * 25_000L + untilItIsKnown, messages * 32_000L));
+        .isLessThan(
+            Math.min(
+                messages * 25_000L + untilItIsKnown,
+                messages * (rate == 9600 ? 32_000L : 30_000L)));
     assertThat(hop().bitsPerSecond()).isBetween(rate * 7 / 10, rate * 13 / 10);
+  }
+
+  @Test
+  @KnownBug("thinnest-link-is-offered-too-much")
+  void evenTheThinnestIsOfferedUnderOneAndAHalfTimesThePayload() {
+    open(PLANNED, 400, loss(0, 1).through(new Modem(9600, 1500)));
+    int messages = 36;
+    assertThat(deliver(messages)).isLessThan(14 * MINUTE);
+    assertThat(there.bytes + there.spareBytes)
+        .as("thinnest-link-is-offered-too-much")
+        .isLessThan(messages * 30_000L);
   }
 
   @ParameterizedTest

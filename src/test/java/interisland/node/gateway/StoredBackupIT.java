@@ -26,8 +26,7 @@ class StoredBackupIT {
       RunningLab lab = stored.lab();
       lab.command("lab", "start", "orbiter").ok();
       lab.restart("earth-1");
-      // An island of 0.5 switches unasked, and its port is closed while it restarts.
-      eventually(() -> lab.command("upgrade", "--island=earth").ok());
+      StoredLab.upgrade(sample, lab, "--island=earth");
       lab.command("upgrade", "--island=orbiter").ok();
 
       Path config = lab.lab().folder().resolve("tharsis-1/node.toml");

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A lab that has a sample's data, keys and time, on ports of its own. Only its emulator runs. */
 record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
@@ -113,5 +114,15 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lab.close();
+  }
+
+  /** An island of 0.5 switches unasked, and its port is closed while it restarts. */
+  static void upgrade(Path sample, RunningLab lab, String... options) {
+    Object[] words = Stream.concat(Stream.of("upgrade"), Stream.of(options)).toArray();
+    if (sample.endsWith("formats-0.5.0.zip")) {
+      eventually(() -> lab.command(words).ok());
+    } else {
+      lab.command(words).ok();
+    }
   }
 }

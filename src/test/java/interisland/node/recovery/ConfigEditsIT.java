@@ -3,7 +3,6 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.node.config.ConfigWatch;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
@@ -93,13 +92,14 @@ class ConfigEditsIT {
   }
 
   @Test
-  @KnownBug("zones-path-deleted")
   void aPathThatIsTakenOutOfZonesRaisesAnAlarmThoughItsFileIsDeleted(@TempDir Path folder)
       throws Exception {
     try (Drill drill = Drill.alone("config-deleted", 1)) {
       Path zone = addZoneToConfigAndIsland(drill, folder);
       Path settled = drill.data(NODE).resolve("settings.json");
       eventually(() -> assertThat(settled).content().contains(zone.toString()));
+      Path noted = settled.resolveSibling("zone-paths.json");
+      eventually(() -> assertThat(noted).content().contains(zone.toString()));
 
       Files.delete(zone);
       edit(drill, "'" + zone + "', ", "");
@@ -109,7 +109,10 @@ class ConfigEditsIT {
       }
 
       assertThat(drill.outcome(NODE, "new.earth.")).isEqualTo("nodata");
-      assertThat(drill.alarms(NODE)).as("zones-path-deleted").contains("zones (" + zone + ")");
+      assertThat(drill.alarms(NODE)).contains("zones (" + zone + ")");
+
+      drill.lab().command("zone", "remove", "new.earth.", "--island=earth").ok();
+      eventually(() -> assertThat(drill.alarms(NODE)).doesNotContain("config-ignored"));
     }
   }
 

@@ -2,6 +2,7 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.DataFolder;
@@ -163,6 +164,15 @@ class FoundingIT {
   void aSalvageSaysThatTheTicketJournalIsDamaged() throws Exception {
     Files.write(data(1).resolve("journaled"), new byte[0]);
     assertThat(Shell.interisland("salvage", config(1)).err()).contains("ticket journal is damaged");
+  }
+
+  @Test
+  @KnownBug("salvage-preview-writes")
+  void aPreviewOfASalvageLeavesTheLogsFilesAlone() throws Exception {
+    var before = Folders.list(data(1).resolve("log"));
+    assertThat(before).isNotEmpty();
+    assertThat(Shell.interisland("salvage", config(1)).err()).contains("Nothing was changed");
+    assertThat(Folders.list(data(1).resolve("log"))).as("salvage-preview-writes").isEqualTo(before);
   }
 
   @Test

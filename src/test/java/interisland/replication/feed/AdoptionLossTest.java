@@ -2,7 +2,9 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.replication.feed.Archipelago.Island;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,23 @@ class AdoptionLossTest {
     earth.edit("earth", 5, 1, 1);
 
     assertThat(restore().intact()).isOne();
+  }
+
+  @Test
+  @KnownBug("refetched-transaction-is-listed-as-lost")
+  void aTransactionThatTheOriginHasAgainIsNotLost() {
+    start();
+    String change = "again.earth. 60 IN A 10.0.0.1";
+    luna.change("earth", List.of(), change);
+    earth.restore();
+    earth.change("earth", List.of(), change);
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+
+    AdoptionLoss loss = luna.feeds.adoptionLoss("earth");
+
+    assertThat(loss.intact() + loss.replaced()).isOne();
+    assertThat(loss.zones()).as("refetched-transaction-is-listed-as-lost").isEmpty();
   }
 
   private void start() {

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -15,6 +16,7 @@ import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,7 +174,7 @@ class WholeForOthersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soIsOneThatAHubPassesOn(boolean hubHeldIt, @TempDir Path folder) {
-    Head held = subscribeBehindTheHub(hubHeldIt, false, folder);
+    Head held = subscribeBehindTheHub(hubHeldIt, false, () -> earth.copyMemory(folder));
     assertThat(ceres.zone("earth").head()).isEqualTo(held);
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
     assertThat(hub.alarms()).noneMatch(alarm -> alarm.startsWith("forked-history"));
@@ -183,8 +185,17 @@ class WholeForOthersTest {
 
   @Test
   void soIsOneThatAHubHasWhileTheOriginIsSilent(@TempDir Path folder) {
-    Head held = subscribeBehindTheHub(true, true, folder);
+    Head held = subscribeBehindTheHub(true, true, () -> earth.copyDisk(folder));
     assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+  }
+
+  /** With the origin silent, only its stamps can show the fork, and they need a new run. */
+  @Test
+  @KnownBug("hubs-copy-over-a-fork")
+  void evenIfThatOriginResumedFromASnapshotOfItsMemory(@TempDir Path folder) {
+    Head held = subscribeBehindTheHub(true, true, () -> earth.copyMemory(folder));
+    assertThat(ceres.zone("earth").head()).as("hubs-copy-over-a-fork").isEqualTo(held);
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
@@ -248,10 +259,10 @@ class WholeForOthersTest {
   }
 
   /** Gives the head that Ceres had fetched before Earth went back. */
-  private Head subscribeBehindTheHub(boolean hubHeldIt, boolean originSilent, Path folder) {
+  private Head subscribeBehindTheHub(
+      boolean hubHeldIt, boolean originSilent, Supplier<Runnable> snapshot) {
     fetchAtCeres();
-    // With the origin silent, only its stamps can show the fork, and they need a new run.
-    Runnable rollBack = originSilent ? earth.copyDisk(folder) : earth.copyMemory(folder);
+    Runnable rollBack = snapshot.get();
     sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
     earth.edit("earth");
     sea.run(70_000);

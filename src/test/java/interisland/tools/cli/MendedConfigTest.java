@@ -2,7 +2,6 @@ package interisland.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
@@ -14,6 +13,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,15 +70,30 @@ class MendedConfigTest {
   }
 
   @Test
-  @KnownBug("plan-file-edit-unseen")
-  void aRelayTakesOnSuchAnEditOrRaisesAnAlarm(@TempDir Path folder) throws IOException {
+  void aRelayRaisesAnAlarmUntilItsFederationFileIsWrittenToo(@TempDir Path folder)
+      throws IOException {
     Path ion = planByIon(folder);
     Alarms alarms = new Alarms();
     List<NodeConfig> taken = new ArrayList<>();
     ConfigWatch watch = watch(folder.resolve("orbiter/orbiter.toml"), alarms, taken);
     Files.writeString(ion, PASS.formatted(20_000));
     watch.poll();
-    assertThat(taken.size() > 1 || !alarms.active().isEmpty()).as("plan-file-edit-unseen").isTrue();
+    assertThat(alarms.active()).singleElement().asString().contains("touch its federation file");
+
+    Files.delete(ion);
+    watch.poll();
+    assertThat(alarms.active()).asString().contains("bad-config");
+    Files.writeString(ion, PASS.formatted(1000));
+    watch.poll();
+    assertThat(alarms.active()).isEmpty();
+
+    Files.writeString(ion, PASS.formatted(20_000));
+    watch.poll();
+    assertThat(taken).hasSize(1);
+    Files.writeString(folder.resolve("orbiter/federation.toml"), "\n", StandardOpenOption.APPEND);
+    watch.poll();
+    assertThat(alarms.active()).isEmpty();
+    assertThat(taken.getLast().federation()).isNotEqualTo(taken.getFirst().federation());
   }
 
   @Test

@@ -35,10 +35,14 @@ public enum Release {
     return Path.of(require(), "bin/interisland");
   }
 
-  /** Builds it if need be, and returns its folder. A copy that lacks the history skips the test. */
+  /**
+   * Builds it if need be, and returns its folder. A copy that lacks the history skips the test, but
+   * not in CI.
+   */
   public String require() {
     Shell.Result built = Shell.run("bin/release", commit);
-    assumeFalse(built.err().contains("git history lacks"), built.err());
+    assumeFalse(
+        System.getenv("CI") == null && built.err().contains("git history lacks"), built.err());
     return built.ok().strip();
   }
 }

@@ -1,0 +1,1 @@
+../known/upgrade_rig.py
