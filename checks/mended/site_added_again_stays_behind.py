@@ -1,7 +1,7 @@
 """Input: A running site that holds `hq.` whole is removed by mistake. The operator undoes that as docs/guide/administration.md says, with
 its entry in a file of its own, and then a plan. Headquarters then adds a name.
 Fault: The site is heard, but goes on denying the name. `site list` says "0 behind", and no alarm tells of the feed (the site has only those about its own suffix).
-Right: The site soon has the change, or `site list` counts it as behind.
+Right: The site soon has the change.
 Promises: B14; docs/guide/fleet.md, "`--behind` leaves out those that have every change".
 Cause: The removal drops the subscriber, as `dismiss` does, but nothing tells the site of that when it returns.
 Run from the root of a checkout. Exits 1 while the fault is there. --control leaves out the removal. PATIENCE sets the seconds to wait."""
@@ -31,6 +31,6 @@ summary = do("hq", "site list").splitlines()[0]
 print("the fetched name:", look("ship", "www.shop.hq."), "alarms:", alarms("hq"), alarms("ship"))
 print("a miss at the site:", settled("ship", "ns.shop.hq."), look("ship", "www.shop.hq."))
 verdict(
-    came or "1 behind" in summary,
+    came,
     f"after {took} s new.hq. at the site gets {look('ship', 'new.hq.')}; site list says: {summary}",
 )

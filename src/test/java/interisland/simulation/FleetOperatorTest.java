@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
+import interisland.federation.plan.Contact;
 import interisland.node.admin.SiteStatus;
 import interisland.replication.feed.model.FeedCommand;
 import java.nio.file.Path;
@@ -96,6 +97,42 @@ class FleetOperatorTest {
 
     fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
     world.run(660_000 - awayMs);
+
+    assertThat(sites())
+        .filteredOn(each -> each.behindSince() != null)
+        .extracting(SiteStatus::site)
+        .containsExactly(site.name());
+  }
+
+  @Test
+  void andOneWhoseSilenceARestartBetweenContactsHasForgotten() {
+    world.run(40_000);
+    IntStream.range(0, 10)
+        .forEach(host -> fleet.clients.ask(Fleet.gateway(site), Fleet.ON_DEMAND, host));
+    var island = fleet.leader().gateway().island();
+    long now = island.state().clock().now();
+    List<Contact> daily =
+        island.directory().federation().contacts().stream()
+            .map(
+                it ->
+                    new Contact(
+                        it.from(),
+                        it.to(),
+                        now,
+                        now + 70_000,
+                        86_400_000,
+                        it.bitsPerSecond(),
+                        350,
+                        350))
+            .toList();
+    fleet.order(hq, new DirectoryCommand.SetPlan(daily, false));
+    world.run(40_000);
+    fleet.cutOff(site, true);
+    fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
+    world.run(40_000);
+    hq.machines().forEach(machine -> machine.kill());
+    hq.machines().forEach(machine -> machine.start());
+    world.run(60_000);
 
     assertThat(sites())
         .filteredOn(each -> each.behindSince() != null)

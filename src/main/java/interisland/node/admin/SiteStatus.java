@@ -31,6 +31,9 @@ public record SiteStatus(
     @Nullable Long behindSince,
     long backlogBytes,
     long monthBytes) {
+  /** For so long, a reply that a site has not acknowledged is taken to be on its way. */
+  private static final long REPLY_GRACE_MS = 30_000;
+
   private static final Comparator<SiteStatus> WORST_FIRST =
       Comparator.comparingLong(
               (SiteStatus each) -> Objects.requireNonNullElse(each.behindSince, Long.MAX_VALUE))
@@ -77,8 +80,11 @@ public record SiteStatus(
     long heardAt = transport.heardAt(site);
     boolean lacksNames =
         island.partials().owesChanges(site)
-            || (transport.silent().contains(site)
-                && transport.unacknowledgedSince(site, Transport.Channel.REPLY).isPresent());
+            || transport.unacknowledgedSince(site, Transport.Channel.REPLY).stream()
+                .anyMatch(
+                    since ->
+                        transport.silent().contains(site)
+                            || island.state().clock().now() - since > REPLY_GRACE_MS);
     long restoredAt = heardAt == 0 ? 0 : island.state().epoch();
     return Stream.concat(
         Stream.of(restoredAt, island.feeds().dismissedAt(site)).filter(time -> heardAt < time),
