@@ -176,10 +176,6 @@ final class Briefings {
     }
   }
 
-  List<String> keepers() {
-    return index().keepers;
-  }
-
   List<Name> areas() {
     return index().areas;
   }

@@ -163,7 +163,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   /** The island may have lost statements. Only in a command, or before the log runs. */
   public void restored() {
-    if (gossip().joins.await()) {
+    if (gossip().joins.await(replica.epoch())) {
       gossip().renew(replica.epoch());
     }
   }
@@ -232,6 +232,8 @@ public final class Directory implements StateModule<DirectoryCommand> {
             .forEach(this::requireParty);
         if (local) {
           state(List.of(new Statement.Contacts(contacts)), true, before);
+        } else if (mayLackSites()) {
+          federationState().publishLinks(contacts, replica.time());
         } else {
           federationState().publishPlan(contacts, replica.time());
         }
@@ -330,6 +332,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     }
     if (!order.local()) {
       federationState().requireWhole(bodies);
+      gossip().joins.requireSafeNumbers(order.file());
     }
 
     state(bodies, order.local(), order.file());

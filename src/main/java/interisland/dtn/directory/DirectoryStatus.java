@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiresAt when the old key goes, once the party has switched
  * @param planVersion the mission time at which the plan was published, or 0 for a founding one
  * @param neighboursBehind those that have not confirmed every statement known here
- * @param freeNumber the lowest node number that no party is known to have had
+ * @param freeNumber the next node number that no party has had
  */
 public record DirectoryStatus(
     String party,

@@ -245,6 +245,12 @@ final class FederationState {
     store.delete(LOCAL_PLAN);
   }
 
+  /** Publishes a plan link by link, which leaves alone the links that this party has forgotten. */
+  void publishLinks(List<Contact> plan, long now) {
+    publish(
+        List.copyOf(PlanChanges.eachLink(contents().federation().contacts(), plan).values()), now);
+  }
+
   /** Signs a deed of a suffix that this party holds, with papers that only the taker can read. */
   void convey(Deed deed, byte[] papers) {
     byte[] sealed = DeedInbox.seal(topology().keyring(), deed, papers);

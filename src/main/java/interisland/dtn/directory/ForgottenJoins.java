@@ -1,7 +1,11 @@
 package interisland.dtn.directory;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.AlarmKind;
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
@@ -9,6 +13,7 @@ import interisland.federation.Party;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The doubt of a restored island whether it knows every site of a fleet. Sites take headquarters'
@@ -21,9 +26,17 @@ final class ForgottenJoins {
   /** A row that is there while the doubt lasts. It is empty if the backup showed a fleet. */
   private static final byte[] KEY = Keyspace.DIRECTORY.key(18).toBytes();
 
+  /** The first of the node numbers that are given out since the last restore. */
+  private static final byte[] NUMBERS = Keyspace.DIRECTORY.key(24).toBytes();
+
+  private static final long LEAST_FRESH_NUMBER = 1_000_000;
+  private static final long FRESH_NUMBERS = 1_000_000_000;
+
   private final FederationState directory;
   private boolean awaited;
   private boolean firstAwaited;
+  private @Nullable Federation keepersOf;
+  private List<String> keepers = List.of();
 
   ForgottenJoins(FederationState directory) {
     this.directory = directory;
@@ -69,8 +82,49 @@ final class ForgottenJoins {
     return false;
   }
 
+  /**
+   * Where the search for a free node number begins. A forgotten party may have any low one, so each
+   * restore draws a new range from its epoch.
+   */
+  static long firstNumber(Store store) {
+    byte[] row = store.get(NUMBERS);
+    return row == null ? 1 : new ByteReader(row).varint();
+  }
+
+  /** Tests whether a party has been given its number since the restore. */
+  private Predicate<Party> isNewcomer() {
+    long first = firstNumber(directory.store);
+    return party -> party.number() >= first && party.number() < first + Amendments.MAX_PARTIES;
+  }
+
+  /**
+   * Refuses a new party whose number may be a forgotten one's. An entry with a version is not new:
+   * it was exported by a party that knows of its join.
+   */
+  void requireSafeNumbers(Federation file) {
+    Federation known = directory.federation();
+    for (Party party : file.parties()) {
+      if ((awaited || firstAwaited)
+          && known.party(party.name()) == null
+          && Statement.Terms.of(party).versionIn(file) == 0
+          && !isNewcomer().test(party)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            ("a party that joined after this island's backup may have the number %d. Wait until"
+                    + " `awaits-joins` has cleared, or give %s a number that is surely free, such as %d")
+                .formatted(
+                    party.number(),
+                    party.name(),
+                    RetiredNumbers.firstFree(directory.store, known)));
+      }
+    }
+  }
+
   /** Begins the doubt after a restore, and says whether there is any. */
-  boolean await() {
+  boolean await(long epoch) {
+    long first = LEAST_FRESH_NUMBER + Math.floorMod(epoch, FRESH_NUMBERS);
+    directory.store.put(NUMBERS, new ByteWriter().varint(first).toBytes());
+    keepersOf = null;
     awaited |= wouldMatter();
     firstAwaited = !awaited && directory.isAuthority(directory.self);
     if (awaited || firstAwaited) {
@@ -79,8 +133,11 @@ final class ForgottenJoins {
     return awaited || firstAwaited;
   }
 
-  /** The neighbours that must still return their statements. */
-  List<String> unheard(Collection<String> neighbours, Predicate<String> heard) {
+  /** The neighbours that must still return their statements. A newcomer has none to return. */
+  List<String> unheard(Collection<String> all, Predicate<String> heard) {
+    List<String> newcomers =
+        directory.federation().parties().stream().filter(isNewcomer()).map(Party::name).toList();
+    List<String> neighbours = all.stream().filter(name -> !newcomers.contains(name)).toList();
     if (firstAwaited) {
       return neighbours.stream().anyMatch(heard) ? List.of() : List.copyOf(neighbours);
     }
@@ -90,14 +147,28 @@ final class ForgottenJoins {
   /** Any one of these may have been out of reach at a join, so all must be heard. */
   private List<String> witnesses(Collection<String> neighbours) {
     if (directory.isAuthority(directory.self)) {
-      List<String> keepers =
-          directory.briefings.keepers().stream().filter(neighbours::contains).toList();
-      if (!keepers.isEmpty()) {
-        return keepers;
+      List<String> near = keepers().stream().filter(neighbours::contains).toList();
+      if (!near.isEmpty()) {
+        return near;
       }
     }
     List<String> authorities = neighbours.stream().filter(directory::isAuthority).toList();
     return authorities.isEmpty() ? List.copyOf(neighbours) : authorities;
+  }
+
+  /** The sites that would store joins if no newcomer had taken their place. */
+  @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
+  private List<String> keepers() {
+    Federation known = directory.federation();
+    if (keepersOf != known) {
+      keepersOf = known;
+      List<Party> earlier = known.parties().stream().filter(isNewcomer().negate()).toList();
+      keepers =
+          new FleetIndex(
+                  Amendments.inForce(new Federation(earlier, known.contacts())), directory.self)
+              .keepers;
+    }
+    return keepers;
   }
 
   /** Ends the doubt, and tells the sites what it held back. */

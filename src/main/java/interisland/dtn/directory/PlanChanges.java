@@ -29,8 +29,7 @@ final class PlanChanges {
    */
   static List<Statement.Body> between(List<Contact> before, List<Contact> after) {
     Map<String, Statement.Linked> old = links(before);
-    Map<String, Statement.Linked> next = links(after);
-    old.forEach((subject, link) -> next.putIfAbsent(subject, link.ended()));
+    Map<String, Statement.Linked> next = eachLink(before, after);
     List<Statement.Body> changed =
         next.values().stream()
             .filter(link -> !link.equals(old.get(link.subject())))
@@ -40,6 +39,13 @@ final class PlanChanges {
     return after.size() <= FEW_CONTACTS || changed.isEmpty() || 2 * unchanged < old.size()
         ? List.of(new Statement.Contacts(after))
         : changed;
+  }
+
+  /** By subject, every link of either plan as the later one has it. */
+  static Map<String, Statement.Linked> eachLink(List<Contact> before, List<Contact> after) {
+    Map<String, Statement.Linked> next = links(after);
+    links(before).forEach((subject, link) -> next.putIfAbsent(subject, link.ended()));
+    return next;
   }
 
   /**

@@ -66,14 +66,14 @@ final class RetiredNumbers {
     }
   }
 
-  /** The lowest number that is neither in use nor retired. */
+  /** The lowest number that is not in use, retired, or perhaps a forgotten party's. */
   static long firstFree(Store store, Federation federation) {
     Set<String> taken =
         Stream.concat(
                 federation.parties().stream().map(party -> prefix(party.number())),
                 subjects(store, federation).map(it -> it.substring(0, it.indexOf(' ') + 1)))
             .collect(Collectors.toSet());
-    return LongStream.rangeClosed(1, Party.MAX_NUMBER)
+    return LongStream.rangeClosed(ForgottenJoins.firstNumber(store), Party.MAX_NUMBER)
         .filter(number -> !taken.contains(prefix(number)))
         .findFirst()
         .orElseThrow();
