@@ -81,13 +81,16 @@ final class AdoptCommand extends Order {
     return """
         Adopting the history of %s removes %s zone(s) here, and can undo changes in %s. %s lose nothing.
         %s
-        `interisland history ZONE --after SERIAL` lists a whole zone's changes. Adopting keeps a copy of each of these zones, which `interisland discarded list` shows."""
+        `interisland history ZONE --after SERIAL` lists a whole zone's changes. %s"""
         .formatted(
             origin,
             loss.path("removed"),
             loss.path("replaced"),
             loss.path("intact"),
-            Output.table(zones, AdoptCommand::row, "ZONE", "SERIAL", "NAMES", "HELD", "LOST"));
+            Output.table(zones, AdoptCommand::row, "ZONE", "SERIAL", "NAMES", "HELD", "LOST"),
+            loss.hasNonNull("listed")
+                ? "Adopting keeps a copy of each of these zones, which `interisland discarded list` shows."
+                : "This gateway's version keeps no copy, so save each whole zone first with `interisland zone export ZONE`.");
   }
 
   private static List<String> row(JsonNode zone) {

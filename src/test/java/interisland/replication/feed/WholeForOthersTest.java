@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
@@ -224,6 +225,19 @@ class WholeForOthersTest {
 
     assertThat(ceres.discarded("earth")).isEmpty();
     assertThat(ceres.alarms()).isEmpty();
+  }
+
+  @Test
+  void butNotACopyOfThemThatWasKeptForGood() {
+    fetchAtCeres();
+    var _ = holdReplies();
+    ceres.replica.entry(() -> new Discards(ceres.replica.state).keep(ceres.zone("earth")));
+    var kept = ceres.discarded("earth");
+    copyFromTheHubWhileTheOriginIsSilent();
+
+    hearTheOriginAgain();
+
+    assertThat(ceres.discarded("earth")).isNotEmpty().isEqualTo(kept);
   }
 
   private void fetchAtCeres() {

@@ -15,6 +15,7 @@ import interisland.dns.Serials;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +57,12 @@ public record Discards(StateContext replica) {
    * Keeps a replica that has an SOA, and returns its ID. It reads every name. Only in a command.
    */
   public String keep(Zone zone) {
-    String id = idOf(zone);
+    return keep(zone, "");
+  }
+
+  /** As {@link #keep(Zone)}, but the copy is shared only with those that have the same purpose. */
+  public String keep(Zone zone, String purpose) {
+    String id = idOf(zone, purpose);
     if (replica.store().get(key(id)) != null) {
       return id;
     }
@@ -125,8 +131,9 @@ public record Discards(StateContext replica) {
         "no discarded replica has that ID; see `interisland discarded list`");
   }
 
-  private static String idOf(Zone zone) {
+  private static String idOf(Zone zone, String purpose) {
     MessageDigest hash = Sha256.newDigest();
+    hash.update(purpose.getBytes(StandardCharsets.UTF_8));
     hash.update(new ByteWriter().text(zone.info().origin()).sized(zone.head().digest()).toBytes());
     if (!zone.whole()) {
       var _ = encode(zone, (part, _) -> hash.update(part));

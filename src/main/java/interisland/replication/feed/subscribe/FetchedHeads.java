@@ -149,9 +149,11 @@ public record FetchedHeads(Context context, Replicas replicas) {
     // A copy has no chain before its zone's first transaction, and so nothing can have forked.
     if (held.sequence() != copy.sequence()
         || (copy.chain().length > 0 && !held.equals(position(listing.id(), copy)))) {
+      // This copy may be dropped unasked, so it must not stand for one that an adoption keeps.
+      String purpose = "compare " + feed.epoch() + " " + held.id() + " " + held.check();
       String discard =
           new Discards(context.replica())
-              .keep(Objects.requireNonNull(context.zone(listing.apex())));
+              .keep(Objects.requireNonNull(context.zone(listing.apex())), purpose);
       feed.replacedNames.add(
           new ReplacedNames.Version(
               listing.apex(), feed.epoch(), held.id(), held.sequence(), held.check(), discard));

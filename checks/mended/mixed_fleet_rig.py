@@ -1,0 +1,76 @@
+"""fleet_rig, in which each island runs 0.5.0 or this checkout. With --old, all run 0.5.0 for good."""
+import os
+import subprocess
+import sys
+
+if "RELEASED" not in os.environ:
+    os.environ["RELEASED"] = subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip()
+    for command in ([os.environ["RELEASED"] + "/bin/interisland"], ["bin/interisland", "last-0.5"]):
+        subprocess.run([*command, "--version"], stdout=subprocess.DEVNULL, check=True)
+import fleet_rig
+from fleet_rig import *
+
+NEW, OLD = II, os.environ["RELEASED"] + "/bin/interisland"
+AT_OLD, BEGAN = set(), time.monotonic()
+
+
+def say(*words):
+    print(f"[{time.monotonic() - BEGAN:5.1f}]", *words, flush=True)
+
+
+def program(name):
+    return OLD if name in AT_OLD or "--old" in sys.argv else NEW
+
+
+def run(*names):
+    for name in names:
+        NODES[name] = bg(f"{program(name)} node {name}/{name}-1.toml --form", f"{name}.log")
+    for name in names:
+        version = "0.5" if program(name) == OLD else "0.6"
+        assert wait(
+            lambda: get(name, "/v1/status")["version"] >= version
+            and "14" not in look(name, "up.invalid.").codes,
+            90,
+        ), sh(f"tail {name}.log")
+
+
+def attempt(name, words):
+    done = sp.run(
+        f"{program(name)} {words} --server http://{IPS[name]}:8053 --token-file {name}/operator.token",
+        shell=True,
+        stdin=sp.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    return done.returncode, done.stdout, done.stderr
+
+
+fleet_rig.run, fleet_rig.attempt = run, attempt
+
+
+def upgrade(name):
+    stop(name)
+    AT_OLD.discard(name)
+    run(name)
+
+
+def offline(name, words):
+    """Gives a command on the stopped gateway's folder, and starts it again. CONFIG stands for its config."""
+    stop(name)
+    done = sp.run(
+        f"{program(name)} " + words.replace("CONFIG", f"{name}/{name}-1.toml"),
+        shell=True,
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    run(name)
+    return done.stdout
+
+
+def alarm_texts(name):
+    return [
+        " ".join(str(each.get(key, "")) for key in each if key != "since")
+        for each in get(name, "/v1/status")["alarms"]
+    ]
