@@ -11,6 +11,7 @@ import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.Branches;
+import interisland.replication.feed.registry.EndedSessions;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
@@ -244,6 +245,10 @@ final class Sessions implements Transport.Reader {
       case Control.Served answer -> new HubQuestions(context, registry.get()).hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
+      case Control.Unknown _ when control.session() == EndedSessions.ALL ->
+          registry.get().all().stream()
+              .filter(feed -> feed.session.isWith(from))
+              .forEach(Feed::endSession);
       case Control.Unknown _ -> {
         Feed feed = followed(from, origin, control.session());
         if (feed != null) {

@@ -9,9 +9,14 @@ import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Ends the sessions of subscribers that did not ask for it, and sees that they are told. */
 public record EndedSessions(Context context, Registry registry) {
+  /** Stands for all of an island's sessions here. It is no session's number, and no notice's. */
+  public static final long ALL = 1L << 60;
+
   public void dismiss(Feed feed, FeedSubscriber subscriber) {
     drop(feed, subscriber).ifPresent(registry.settings.orphans::add);
     context
@@ -31,6 +36,21 @@ public record EndedSessions(Context context, Registry registry) {
   void remove(Feed feed, FeedSubscriber subscriber) {
     byte[] key = FeedTable.UNTOLD_ENDS.key(feed.origin).text(subscriber.island).toBytes();
     drop(feed, subscriber).ifPresent(orphan -> context.store().put(key, Cbor.encode(orphan)));
+  }
+
+  /** Release 0.5 kept no trace of a dismissal, so each island that may have had one is told. */
+  void tellUnrecorded() {
+    if (registry.settings.dismissedAreTold) {
+      return;
+    }
+    registry.settings.dismissedAreTold = true;
+    String self = context.island();
+    Set<String> untold = new TreeSet<>(registry.topology().federation.islands());
+    untold.remove(self);
+    registry.feeds.values().forEach(feed -> untold.removeAll(feed.subscribers.keySet()));
+    untold.stream()
+        .filter(island -> registry.topology().upstream(self, island).equals(self))
+        .forEach(island -> registry.settings.orphans.add(new Registry.Orphan(island, self, ALL)));
   }
 
   void tellReturned() {

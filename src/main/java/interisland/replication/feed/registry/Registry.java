@@ -74,6 +74,10 @@ public final class Registry {
 
     public List<Orphan> orphans = new ArrayList<>();
 
+    /** Whether every dismissed island was among the orphans. Release 0.5 told none of them. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean dismissedAreTold;
+
     /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Long, Long> restoredBeats = new TreeMap<>();
@@ -148,6 +152,7 @@ public final class Registry {
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
+    settings.dismissedAreTold |= saved == null;
     hidden = new Choice(settings.hidden);
     lineages = new Lineages(context.store());
     SortedMap<String, FeedRow> rows = new TreeMap<>();
@@ -276,6 +281,7 @@ public final class Registry {
       claims.reviewSoon();
     }
     claims.review(replicas, serving);
+    new EndedSessions(context, this).tellUnrecorded();
     moves.removeReleased();
     moves.finishEntry(replicas);
     inEntry.values().forEach(this::dropPlaceholders);
