@@ -733,6 +733,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: party, in: query, required: true, schema: {type: string}, description: "Its name."}
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave to this island."}
         - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
@@ -766,6 +767,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: site, in: query, required: true, schema: {type: string}}
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave to this island."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1374,7 +1376,8 @@ components:
         plan_version: {type: integer}
         parties: {type: integer}
         neighbours_behind: {type: array, items: {type: string}}
-        free_number: {type: integer, description: "The lowest node number that no party is known to have had."}
+        free_number: {type: integer, description: "The next node number that no party has had. It is a high one after a restore."}
+        first_serials: {type: object, additionalProperties: {type: integer}, description: "Only from GET: by each suffix that was taken from a removed party, the serial at which a new site's zone should begin."}
         party: {type: string, description: "Whose directory it is."}
         closed: {type: array, items: {type: string}, description: "Only when a site is removed: its suffixes that stay closed."}
     Exposed:

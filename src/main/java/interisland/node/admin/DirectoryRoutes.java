@@ -19,6 +19,7 @@ import interisland.federation.trust.PartyKey;
 import interisland.node.config.Addresses;
 import interisland.node.config.Labels;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.LastShown;
 import interisland.replication.feed.FeedStatus;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
@@ -48,6 +49,9 @@ public final class DirectoryRoutes implements RouteGroup {
   /** Kept history is about this many times its size on the link. */
   private static final int HISTORY_PER_LINK_BYTE = 14;
 
+  /** How many updates a removed site is taken to have made, at most, since this island saw one. */
+  private static final int UNSEEN_SERIALS = 1_000_000;
+
   private final Island island;
   private final Directory directory;
   private final Orders orders;
@@ -63,8 +67,7 @@ public final class DirectoryRoutes implements RouteGroup {
     router.get("/v1/plan", this::outlook, "to", "bytes", "days", "limit");
     router.get(
         "/v1/admin/federation", admin(call -> call.json(200, orders.read(directory::federation))));
-    router.get(
-        "/v1/admin/directory", admin(call -> call.json(200, orders.read(directory::status))));
+    router.get("/v1/admin/directory", admin(call -> call.json(200, orders.read(this::status))));
     router.post(
         "/v1/admin/plan",
         order(
@@ -73,8 +76,9 @@ public final class DirectoryRoutes implements RouteGroup {
     router.post("/v1/admin/parties/add", order(this::introduction), "replace_keys", "local");
     router.post(
         "/v1/admin/parties/remove",
-        order(call -> new DirectoryCommand.Remove(call.required("party"), call.flag("local"))),
+        order(call -> new DirectoryCommand.Remove(removable(call, "party"), call.flag("local"))),
         "party",
+        "accept_loss",
         "local");
     router.get(
         "/v1/admin/sites",
@@ -82,7 +86,7 @@ public final class DirectoryRoutes implements RouteGroup {
             call ->
                 call.json(200, orders.read(() -> SiteStatus.of(island, island.feeds().status())))));
     router.post("/v1/admin/sites/add", admin(this::addSite), "address");
-    router.post("/v1/admin/sites/remove", admin(this::removeSite), "site");
+    router.post("/v1/admin/sites/remove", admin(this::removeSite), "site", "accept_loss");
     router.post(
         "/v1/admin/keys/rotate",
         order(
@@ -111,6 +115,9 @@ public final class DirectoryRoutes implements RouteGroup {
       throw Refusal.invalid("the body must have one party");
     }
     directory.requireFormable(entry.parties().getFirst());
+    check(
+        () ->
+            entry.parties().getFirst().suffixes().forEach(island.feeds().giving()::requireGivable));
     var _ =
         orders.give(
             new DirectoryCommand.AddSite(entry.parties().getFirst(), entry.contacts(), address));
@@ -127,7 +134,7 @@ public final class DirectoryRoutes implements RouteGroup {
    * could then give out what the site hid.
    */
   private void removeSite(Call call) throws IOException {
-    String site = call.required("site");
+    String site = removable(call, "site");
     List<Name> held =
         orders.read(directory::federation).deeds().all().stream()
             .filter(deed -> deed.holder().equals(site))
@@ -142,6 +149,46 @@ public final class DirectoryRoutes implements RouteGroup {
     }
     ObjectNode reply = Json.MAPPER.valueToTree(orders.read(directory::status));
     call.json(200, reply.putPOJO("closed", orders.read(() -> closedAmong(held))));
+  }
+
+  /** The party that a parameter names, unless its removal would lose more than the call accepts. */
+  private String removable(Call call, String parameter) {
+    String party = call.required(parameter);
+    if (!call.flag("accept_loss") && !call.flag("local")) {
+      check(() -> island.feeds().giving().requireDispensable(party));
+    }
+    return party;
+  }
+
+  private void check(Runnable onStateLoop) {
+    var _ =
+        orders.read(
+            () -> {
+              onStateLoop.run();
+              return true;
+            });
+  }
+
+  private ObjectNode status() {
+    ObjectNode status = Json.MAPPER.valueToTree(directory.status());
+    ObjectNode serials = status.putObject("first_serials");
+    for (Deed deed : directory.federation().deeds().all()) {
+      if (deed.generation() > 0 && deed.giver().equals(Deed.NOBODY)) {
+        serials.put(deed.suffix().toString(), firstSerial(deed.suffix()));
+      }
+    }
+    return status;
+  }
+
+  /**
+   * Where a new site's zone begins, if a removed party had its suffix. Other islands may have seen
+   * later serials than this one. If this one saw none, the date in minutes rises from site to site.
+   */
+  private long firstSerial(Name suffix) {
+    LastShown last = LastShown.read(island.state().store(), suffix);
+    return last == null
+        ? Duration.ofMillis(island.state().clock().now()).toMinutes()
+        : Integer.toUnsignedLong(last.serial() + UNSEEN_SERIALS);
   }
 
   private List<Name> closedAmong(List<Name> suffixes) {

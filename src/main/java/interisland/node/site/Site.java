@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,12 @@ public record Site(
         : IntStream.rangeClosed(1, hosts.size()).mapToObj(i -> name + "-" + i).toList();
   }
 
-  /** Writes the site's files, unless any of them is already there, and returns them. */
-  public List<Path> write(Path folder) throws IOException {
+  /**
+   * Writes the site's files, unless any of them is already there, and returns them.
+   *
+   * @param serials the serial of the first zone at each suffix
+   */
+  public List<Path> write(Path folder, ToLongFunction<Name> serials) throws IOException {
     SecureRandom random = new SecureRandom();
     Credentials operator = Credentials.generate("operator", random);
     NewParty party =
@@ -77,7 +82,8 @@ public record Site(
       secret.put(TOKEN, operator.token() + "\n");
       secret.put("operator.key", operator.keyFile());
       if (zones.isEmpty()) {
-        firstApexes().forEach(apex -> open.put(zoneFile(apex), firstZone(apex)));
+        firstApexes()
+            .forEach(apex -> open.put(zoneFile(apex), firstZone(apex, serials.applyAsLong(apex))));
       }
     }
     List<Path> files =
@@ -162,9 +168,9 @@ public record Site(
     return "zones/" + apex.toString().replaceAll("[^a-z0-9._-]", "_") + "zone";
   }
 
-  private String firstZone(Name apex) {
+  private String firstZone(Name apex, long serial) {
     StringBuilder text = new StringBuilder("$ORIGIN " + apex + "\n$TTL 300\n");
-    text.append("@ SOA ns1 hostmaster 1 3600 600 1209600 300\n");
+    text.append("@ SOA ns1 hostmaster " + serial + " 3600 600 1209600 300\n");
     for (int i = 1; i <= hosts.size(); i++) {
       InetAddress host = hosts.get(i - 1);
       text.append(

@@ -2,12 +2,15 @@ package interisland.origin.serial;
 
 import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,15 @@ public record LastShown(
   public static @Nullable LastShown read(Store store, Name apex) {
     byte[] row = store.get(key(apex));
     return row == null ? null : Cbor.decode(row, LastShown.class);
+  }
+
+  public static List<Name> apexes(Store store) {
+    List<Name> apexes = new ArrayList<>();
+    Page.walk(
+        store,
+        Keyspace.SHOWN.key(0).toBytes(),
+        row -> apexes.add(Name.fromWire(row.key(), Keyspace.TABLE_BYTES)));
+    return apexes;
   }
 
   /** The island has learnt that it showed this serial later, in a time that it has forgotten. */

@@ -564,6 +564,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     return new EndedSessions(context, registry()).dismissedAt(island);
   }
 
+  public Giving giving() {
+    return new Giving(context, registry());
+  }
+
   /** What adopting the origin would lose here. It changes nothing. */
   public AdoptionLoss adoptionLoss(String origin) {
     return new Adoption(context, registry().feeds.get(origin), origin).loss();
@@ -648,7 +652,7 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.SetNameRoom room -> rooms.apply(room);
       case FeedCommand.Disown _ -> sessions.disown();
       case FeedCommand.Convey _ -> {
-        boolean signed = new Giving(context, registry()).sign(hiding);
+        boolean signed = giving().sign(hiding);
         followDeeds(); // no later command of this entry may change a zone that has left
         return signed;
       }

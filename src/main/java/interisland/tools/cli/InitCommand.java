@@ -104,7 +104,7 @@ final class InitCommand implements Callable<Integer> {
     if (hosts.size() % 2 == 0) {
       output.note("warning: an even number of gateways survives no more failures than one fewer");
     }
-    List<String> files = site.write(folder).stream().map(Path::toString).toList();
+    List<String> files = site.write(folder, _ -> 1).stream().map(Path::toString).toList();
     String entry = Files.readString(folder.resolve(Site.ENTRY));
     output.result(Map.of("files", files, "entry", entry), () -> describe(site, files, entry));
     return 0;

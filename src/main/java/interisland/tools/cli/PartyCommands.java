@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -148,10 +149,13 @@ final class PartyCommands {
     @Parameters(paramLabel = "PARTY", description = "An island, relay or agent.")
     private String party = "";
 
+    @Mixin private final RemovalOptions removal = new RemovalOptions();
+
     @Override
     JsonNode send() throws IOException {
       done = "Removed " + party;
-      return post("parties/remove", "party", party, "local", local);
+      return post(
+          "parties/remove", "party", party, "local", local, "accept_loss", removal.acceptLoss());
     }
   }
 

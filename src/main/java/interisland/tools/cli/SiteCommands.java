@@ -147,7 +147,9 @@ final class SiteCommands {
               List.of(),
               replicate.stream().map(pattern -> ZonePattern.of(pattern).toString()).toList(),
               Map.of(hub, headquarters.stream().map(Addresses::parse).toList()));
-      List<Path> files = site.write(folder);
+      List<Path> files =
+          site.write(
+              folder, apex -> directory.path("first_serials").path(apex.toString()).asLong(1));
       var entry = new Federation(FederationFile.read(folder.resolve(Site.ENTRY)).parties(), link);
       JsonNode export;
       try {
@@ -202,9 +204,11 @@ final class SiteCommands {
     @Parameters(paramLabel = "NAME", description = "The site's name.")
     private String name = "";
 
+    @Mixin private final RemovalOptions removal = new RemovalOptions();
+
     @Override
     JsonNode send() throws IOException {
-      return post("sites/remove", "site", name);
+      return post("sites/remove", "site", name, "accept_loss", removal.acceptLoss());
     }
 
     @Override

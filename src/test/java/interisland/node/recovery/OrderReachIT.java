@@ -40,6 +40,33 @@ class OrderReachIT {
     return options;
   }
 
+  private static List<Object> siteAdd(Drill drill, String name) {
+    return List.of(
+        "site",
+        "add",
+        name,
+        "--out=" + drill.file(name),
+        "--suffix=shop.earth.",
+        "--host=127.0.0.1",
+        "--link-port=" + FreePorts.next(),
+        "--headquarters=" + unusedAddress(),
+        "--bits-per-s=9600");
+  }
+
+  @Test
+  void aSiteWithARemovedSitesSuffixBeginsAtAHighSerial() throws Exception {
+    try (Drill drill = Drill.alone("reach-serial", 1)) {
+      order(drill, siteAdd(drill, "old").toArray());
+      order(drill, "site", "remove", "old", "--accept-loss");
+      order(drill, siteAdd(drill, "new").toArray());
+
+      assertThat(drill.file("old/zones/shop.earth.zone")).content().contains("hostmaster 1 ");
+      assertThat(drill.file("new/zones/shop.earth.zone"))
+          .content()
+          .containsPattern("hostmaster [0-9]{7,} ");
+    }
+  }
+
   @Test
   void aRemovedSitesSuffixStaysClosedBehindAResolverAndOnlyAWideTokenOpensIt() throws Exception {
     try (Drill drill = Drill.alone("reach-rights", 1)) {

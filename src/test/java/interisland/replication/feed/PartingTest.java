@@ -1,7 +1,10 @@
 package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.dns.Name;
@@ -54,6 +57,35 @@ class PartingTest {
 
     assertMarsGetsEverySerial(luna);
     assertNothingIsKept();
+  }
+
+  @Test
+  void theTakerHoldsBackTheGiversRemovalUntilEverySubscriberHasItsTail() {
+    startAndCutMarsOff();
+    edit(earth, 10);
+    move(earth, luna);
+    assertThatThrownBy(() -> luna.feeds.giving().requireDispensable("earth"))
+        .hasMessageContaining("such as mars");
+    luna.feeds.giving().requireDispensable("mars");
+
+    assertMarsGetsEverySerial(luna);
+    sea.run(70_000);
+    luna.feeds.giving().requireDispensable("earth");
+  }
+
+  @Test
+  @KnownBug("giver-removed-by-a-third-island")
+  void soDoesAnAuthorityThatIsNotTheTaker() {
+    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-vesta");
+    Island vesta = sea.found("vesta");
+    foundAndCutMarsOff();
+    move(earth, luna);
+    edit(luna, 10);
+    move(luna, vesta);
+
+    assertThat(catchThrowable(() -> earth.feeds.giving().requireDispensable("luna")))
+        .as("giver-removed-by-a-third-island")
+        .isNotNull();
   }
 
   @Test

@@ -1,10 +1,12 @@
 package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
@@ -96,6 +98,35 @@ class StandingTest {
     luna.edit(FARM);
     earth.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
     sea.awaitEqual(FARM, luna, earth);
+  }
+
+  @Test
+  void aZonePassesTheSerialThatARemovedIslandHadShown() {
+    offer(FARM, mars);
+    add(mars, Archipelago.zone(FARM, 3, 500), false);
+    earth.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.awaitEqual(FARM, mars, earth);
+    earth.order(new DirectoryCommand.Remove("mars", false));
+    earth.order(new FeedCommand.Open(List.of(APEX)));
+    sea.run(70_000);
+
+    addAheadOfThePapers(Archipelago.zone(FARM, 4, 1));
+
+    assertThat(Serials.of(luna.zone(FARM).soa())).isGreaterThan(500);
+    sea.awaitEqual(FARM, luna, earth);
+  }
+
+  @Test
+  void aRestoredIslandGivesANewSiteNoSuffixUntilItIsResumed() {
+    List<Name> suffixes = List.of(APEX, Name.of("shop.fleet."));
+    earth.restoreClosed();
+    for (Name suffix : suffixes) {
+      assertThatThrownBy(() -> earth.feeds.giving().requireGivable(suffix))
+          .hasMessageContaining("`resume`");
+    }
+
+    earth.order(new Resume(List.of(), List.of(), true));
+    suffixes.forEach(earth.feeds.giving()::requireGivable);
   }
 
   @Test

@@ -2,14 +2,17 @@ package interisland.replication.feed.move;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Title;
 import interisland.origin.serial.Ceiling;
+import interisland.origin.serial.LastShown;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
@@ -59,13 +62,58 @@ public record Giving(Context context, Registry registry) {
    * zone.
    */
   private boolean isReady(Title title) {
-    OwnSuffixes suffixes = context.suffixes();
     String taker = requireNonNull(title.newestOffer()).taker();
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
-        && !suffixes.awaitsResume(title.suffix())
-        && suffixes.awaiting().stream().noneMatch(goesWith(title.suffix()))
-        && currentZones(goesWith(title.suffix())).stream().noneMatch(OwnSerials::awaitsPrimary);
+        && isSureOf(title.suffix());
+  }
+
+  private boolean isSureOf(Name suffix) {
+    OwnSuffixes suffixes = context.suffixes();
+    return !suffixes.awaitsResume(suffix)
+        && suffixes.awaiting().stream().noneMatch(goesWith(suffix))
+        && currentZones(goesWith(suffix)).stream().noneMatch(OwnSerials::awaitsPrimary);
+  }
+
+  /**
+   * Refuses a new site's suffix that could not be signed over at once, or that a forgotten site may
+   * have. It changes nothing.
+   */
+  public void requireGivable(Name suffix) {
+    if (!isSureOf(suffix)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island was restored, and cannot give out %s yet. Add the site once `resume` has"
+                  + " taken effect; `interisland status` shows what is awaited")
+              .formatted(suffix));
+    }
+  }
+
+  /**
+   * Refuses the removal of an island whose zones have moved here, while a subscriber may still need
+   * their tails from it. It changes nothing.
+   */
+  public void requireDispensable(String giver) {
+    Feed own = requireNonNull(registry.feeds.get(context.island()));
+    for (Name apex : own.followers.zones()) {
+      Deed deed = registry.topology().deeds().of(apex);
+      List<String> behind =
+          own.followers.of(apex).stream()
+              .map(Unreported::answerer)
+              .filter(island -> !island.equals(giver) && registry.topology().isIsland(island))
+              .distinct()
+              .toList();
+      if (deed != null
+          && deed.giver().equals(giver)
+          && own.followers.first(apex) > 0
+          && !behind.isEmpty()) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            ("%s has moved here, but only %s has its earlier changes, and %d island(s) may lack some,"
+                    + " such as %s. Wait until they have been in reach, or let them skip those serials with --accept-loss")
+                .formatted(apex, giver, behind.size(), behind.getFirst()));
+      }
+    }
   }
 
   private Deed deed(Title title) {
@@ -115,6 +163,10 @@ public record Giving(Context context, Registry registry) {
     if (promises.get(suffix) == null && cutsZone(suffix, promises.isEmpty())) {
       promises.put(suffix, Papers.Promise.partOfZoneAt(context.island()));
     }
+    // A removed island left no papers, but its zones may have been shown here.
+    LastShown.apexes(context.store()).stream()
+        .filter(goes)
+        .forEach(apex -> promises.putIfAbsent(apex, null));
     List<Papers.Apex> apexes = new ArrayList<>();
     promises.forEach(
         (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
@@ -223,6 +275,6 @@ public record Giving(Context context, Registry registry) {
   private Predicate<Name> goesWith(Name suffix) {
     Deeds deeds = registry.topology().deeds();
     Deed held = deeds.of(suffix);
-    return name -> name.isWithin(suffix) && requireNonNull(deeds.of(name)).equals(held);
+    return name -> name.isWithin(suffix) && Objects.equals(deeds.of(name), held);
   }
 }
