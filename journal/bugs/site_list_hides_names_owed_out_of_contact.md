@@ -1,9 +1,13 @@
-# `site list` forgets a lost change at a restart
+# `site list` forgot a lost change at a restart
 
-Script: `site_list_hides_names_owed_out_of_contact`, in `checks/known`. It has no id. Found by the independent check of the second mends for fleets. It is open.
+Script: `site_list_hides_names_owed_out_of_contact`. It has no id. Found by the independent check of the second mends for fleets.
 
-**How it shows.** A change to a fetched name is lost on a fading link, and headquarters restarts between contacts. The list says "0 behind".
+**How it showed.** A change to a fetched name was lost on a fading link, and headquarters restarted between contacts. The list said "0 behind".
 
-**Cause.** `SiteStatus.otherLags` needs the link's silence, which a restart forgets.
+**Cause.** `SiteStatus.otherLags` needed the link's silence, which a restart forgets.
 
-**Left to try.** Go by the age of the unacknowledged reply.
+**Fix.** A reply that has gone unacknowledged for 30 s counts too.
+
+**Test.** `FleetOperatorTest.andOneWhoseSilenceARestartBetweenContactsHasForgotten`, which fails without the fix.
+
+**Cost.** A site with a longer round trip is listed until its acknowledgement comes, as for whole zones.

@@ -1,0 +1,17 @@
+# Removing a zone's old island skipped serials
+
+Script: `removing_the_giver_skips_serials`. It has no id. Found by the independent check of a fleet's operation.
+
+**How it showed.** A site was removed after its zone had moved to headquarters. A subscriber that was away skipped 30 serials, and nothing said so.
+
+**Cause.** Only the giver keeps the tail.
+
+**Fix.** Only an order that says so may skip a serial. The taker refuses `site remove` and `party remove` of the giver while the zone has followers, unless it is given `--accept-loss`. The script now takes that refusal, requires every serial, and then requires the removal to work.
+
+**Test.** `PartingTest.theTakerHoldsBackTheGiversRemovalUntilEverySubscriberHasItsTail`, which fails without the fix.
+
+**Cost.** The removal waits for the last follower, even one that lacks nothing.
+
+**Not built.** A taker that was the hub could keep the tail itself. That helps no other taker, and a subscriber drops a removed origin's replica before it could ask.
+
+**What is left.** An authority that is not the taker does not know the followers, and removes the giver unasked: "giver-removed-by-a-third-island" in `PartingTest`. Nor is a removal refused before the taker has published the zone.
