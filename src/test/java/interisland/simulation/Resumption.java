@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.FeedStatus;
 import interisland.zone.Zone;
@@ -80,7 +81,11 @@ final class Resumption {
       return;
     }
     var island = leader.gateway().island();
-    if (state.ordered && !island.suffixes().isResumeDue()) {
+    if (state.ordered && island.directory().mayLackSites() && !island.directory().awaitsJoins()) {
+      // The alarm asks for --no-wait, and no story adds a site.
+      var word = new DirectoryCommand.NoFirstSite();
+      trial.referee.expect(leader, island.state().propose(word), _ -> {});
+    } else if (state.ordered && !island.suffixes().isResumeDue()) {
       trial.referee.expect(
           leader,
           leader.gateway().fence().readAtLeast(island.state().view().position()),
