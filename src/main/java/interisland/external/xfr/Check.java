@@ -22,6 +22,7 @@ import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -98,6 +100,9 @@ final class Check {
   /** Whether the primary's serials may stand for other records than ours do. */
   boolean doubted;
 
+  /** The one of two addresses that gave this check no SOA. */
+  @Nullable Server unheard;
+
   /** The addresses that have what this check is to take. */
   private Server primary;
 
@@ -153,8 +158,7 @@ final class Check {
                 return takeWhole();
               });
     }
-    return offers
-        .ask(source, shift.toTheirs(held))
+    return ask(source, shift.toTheirs(held))
         .thenComposeAsync(
             offer -> {
               primary = offer.from();
@@ -353,11 +357,41 @@ final class Check {
     return copyFrom(primary, source);
   }
 
-  /** Orders a primary's addresses for a first copy, which needs no reply to a query. */
+  private CompletableFuture<Offers.Offer> ask(Source zone, @Nullable Rr held) {
+    return zone.catalog()
+        ? upstream.catalogs.read(zone, () -> offerOf(zone, held), Offers.Offer::serial)
+        : offerOf(zone, held);
+  }
+
+  /** After a restore, either of two addresses may lag behind what was shown, so both must reply. */
+  private CompletableFuture<Offers.Offer> offerOf(Source zone, @Nullable Rr held) {
+    Name restored = zone.primary().second() == null ? null : upstream.unconfirmedSinceRestore(zone);
+    return (restored == null ? offers.ask(zone, held) : offers.askBoth(zone, held))
+        .thenApply(
+            offer -> {
+              if (restored != null && offer.unheard() != null) {
+                throw new CompletionException(
+                    new IOException(
+                        "%s gives no serial, and the other address may lag behind what was served before the restore. Bring that address back, or go on without it by `interisland rewind %s`"
+                            .formatted(offer.unheard(), restored)));
+              }
+              if (zone.equals(source)) {
+                unheard = offer.unheard();
+              }
+              return offer;
+            });
+  }
+
+  /** Chooses the addresses for a first copy. Only after a restore does that need their SOAs. */
   private CompletableFuture<Server> newestFirst(Source zone) {
-    return zone.primary().second() == null
-        ? completedFuture(zone.primary())
-        : offers.ask(zone, null).thenApply(Offers.Offer::from).exceptionally(_ -> zone.primary());
+    if (zone.primary().second() == null) {
+      return completedFuture(zone.primary());
+    }
+    CompletableFuture<Server> newest = ask(zone, null).thenApply(Offers.Offer::from);
+    return upstream.unconfirmedSinceRestore(zone) != null
+        ? newest
+        : newest.exceptionallyCompose(
+            failure -> isOurs(failure) ? newest : completedFuture(zone.primary()));
   }
 
   private CompletableFuture<Zone> copyOf(Source zone) {
@@ -365,6 +399,12 @@ final class Check {
   }
 
   private CompletableFuture<Zone> copyFrom(Server addresses, Source zone) {
+    return zone.catalog()
+        ? upstream.catalogs.read(zone, () -> transfer(addresses, zone), Check::serial)
+        : transfer(addresses, zone);
+  }
+
+  private CompletableFuture<Zone> transfer(Server addresses, Source zone) {
     Message query = client.newQuery(zone.apex(), Type.AXFR);
     return failover
         .ask(addresses, address -> read(address, query, reader(zone, OptionalInt.empty())))
@@ -521,6 +561,9 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
+    if (upstream.catalogs.isOutdated(apex, Serials.of(soa))) {
+      throw FollowedZones.overtaken();
+    }
     Enrolment enrolment = new Enrolment(upstream, source);
     List<UpstreamCommand> commands =
         enrolment.commands(soa, new TreeMap<>(members), beganAt, rounds.isTaken());
@@ -529,7 +572,7 @@ final class Check {
     }
     if (!rounds.isTaken()) {
       SecondLook look =
-          new SecondLook(replica, upstream, offers, this::copyOf, source, enrolment.leaving);
+          new SecondLook(replica, upstream, this::ask, this::copyOf, source, enrolment.leaving);
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
           .thenCompose(_ -> look.requireStillGone(soa))

@@ -1,5 +1,7 @@
 package interisland.external.xfr;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.UpstreamCommand.Hold;
@@ -69,6 +71,9 @@ final class Enrolment {
       removed.addAll(leaving);
     }
     List<Source> added = new ArrayList<>();
+    if (held != null || unfinished) {
+      leaving.forEach(member -> keepUp(requireNonNull(upstream.source(member)), added));
+    }
     List<String> obstacles = new ArrayList<>();
     for (Source member : members.values()) {
       String obstacle = upstream.obstacle(member);
@@ -104,6 +109,15 @@ final class Enrolment {
     commands.add(
         new UpstreamCommand.Catalogued(catalog, soa, confirmedAt, ignored, held, revision()));
     return commands;
+  }
+
+  /** A member that has left and stays for now still has its catalog's primary, key and bound. */
+  private void keepUp(Source old, List<Source> added) {
+    Source member =
+        new Source(old.apex(), catalog.primary(), catalog.staleAfterMs(), false, old.member());
+    if (!member.equals(old) && upstream.obstacle(member) == null) {
+      added.add(member);
+    }
   }
 
   private static <T> List<List<T>> batches(List<T> members) {

@@ -387,10 +387,16 @@ final class FollowedZones {
     primaries.takeAsTheyAre(apex);
   }
 
-  /** Shows a zone that a restore withheld. Returns whether there was one. */
+  /**
+   * Shows a zone that a restore withheld, or lets its first copy come. Returns whether there was
+   * one.
+   */
   boolean showUnconfirmed(Name apex) {
     Zone zone = get(apex);
-    if (zone == null || !zone.info().behind()) {
+    if (zone == null) {
+      return restored.put(apex, null) != null;
+    }
+    if (!zone.info().behind()) {
       return false;
     }
     setInfo(apex, zone.info().withWithheld(false));

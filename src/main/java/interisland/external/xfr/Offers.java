@@ -1,5 +1,6 @@
 package interisland.external.xfr;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import interisland.dns.Name;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * Finds a primary's newest serial. Either of two addresses may lag, so both are asked, but one that
@@ -21,15 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Offers {
   private static final int MAX_UNAWAITED = 8;
+  private static final int EMPTY_SOA_BYTES = 22;
 
   /**
    * A primary's newest SOA.
    *
-   * @param from the addresses to transfer from, the better first
+   * @param from the addresses that have it, the better first
    * @param doubtful whether that address went back earlier, so that its serials may stand for other
    *     records
+   * @param unheard the address that gave no SOA, and may have a newer one
    */
-  record Offer(Rr soa, Server from, boolean doubtful) {
+  record Offer(Rr soa, Server from, boolean doubtful, @Nullable Server unheard) {
     int serial() {
       return Serials.of(soa);
     }
@@ -64,7 +68,7 @@ final class Offers {
     Server first = source.primary().first();
     Server second = source.primary().second();
     if (second == null) {
-      return soas.ask(first, apex, held).thenApply(soa -> new Offer(soa, first, false));
+      return soas.ask(first, apex, held).thenApply(soa -> new Offer(soa, first, false, null));
     }
     Silence ofFirst = silent.get(first);
     Silence ofSecond = silent.get(second);
@@ -74,7 +78,16 @@ final class Offers {
     if (ofSecond != null && ofFirst == null) {
       return askWithout(second, ofSecond, first, apex, held);
     }
-    return better(askAt(first, apex, held), askAt(second, apex, held), held);
+    return better(askAt(first, second, apex, held), askAt(second, first, apex, held), held);
+  }
+
+  /** As {@link #ask}, but it waits for a silent address too, and needs no leave to query. */
+  CompletableFuture<Offer> askBoth(Source source, @Nullable Rr held) {
+    Name apex = source.apex();
+    Server first = source.primary().first();
+    Server second = requireNonNull(source.primary().second());
+    Rr from = held != null ? held : new Rr(apex, Type.SOA, 0, new byte[EMPTY_SOA_BYTES]);
+    return better(askAt(first, second, apex, from), askAt(second, first, apex, from), held);
   }
 
   void forget(Name apex) {
@@ -86,26 +99,27 @@ final class Offers {
     silence.unheard.add(apex);
     if (silence.unawaited < MAX_UNAWAITED) {
       silence.unawaited++;
-      var _ = askAt(quiet, apex, held).whenComplete((_, _) -> silence.unawaited--);
+      var _ = askAt(quiet, other, apex, held).whenComplete((_, _) -> silence.unawaited--);
     }
-    CompletableFuture<Offer> asked = askAt(other, apex, held);
+    CompletableFuture<Offer> asked = askAt(other, quiet, apex, held);
     return asked
         .handle((offer, failure) -> failure == null && !isBehind(offer, held))
         .thenCompose(
             enough ->
                 enough
                     ? asked.thenApply(this::chosen)
-                    : better(asked, askAt(quiet, apex, held), held));
+                    : better(asked, askAt(quiet, other, apex, held), held));
   }
 
-  private CompletableFuture<Offer> askAt(Server address, Name apex, @Nullable Rr held) {
+  private CompletableFuture<Offer> askAt(
+      Server address, Server other, Name apex, @Nullable Rr held) {
     return soas.ask(address, apex, held)
         .whenCompleteAsync(
             (_, failure) -> note(address, failure != null && SoaQueries.isSilence(failure)), loop)
         .thenApply(
             soa -> {
               Lag lag = lagOf(address, apex);
-              return new Offer(soa, address, lag != null && lag.wentBack);
+              return new Offer(soa, address, lag != null && lag.wentBack, other);
             });
   }
 
@@ -142,8 +156,8 @@ final class Offers {
     if (!level) {
       noteLag(rest, held);
     }
-    boolean mayStandIn = level || held == null || Serials.isNewer(rest.serial(), Serials.of(held));
-    return mayStandIn ? new Offer(best.soa, best.from.before(rest.from), best.doubtful) : best;
+    return new Offer(
+        best.soa, level ? best.from.before(rest.from) : best.from, best.doubtful, null);
   }
 
   private void noteLag(Offer offer, @Nullable Rr held) {

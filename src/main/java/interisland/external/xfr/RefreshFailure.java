@@ -13,8 +13,20 @@ public record RefreshFailure(Kind kind, String cause) {
         .formatted(Integer.toUnsignedString(theirs), Integer.toUnsignedString(ours));
   }
 
+  static RefreshFailure lagging(Server unheard) {
+    return new RefreshFailure(
+        Kind.LAGGING,
+        "%s gives no serial, and the other address lags behind our copy or differs from it. Bring that address back, or let the other catch up. If it is gone for good, repeat `interisland primary add` without it"
+            .formatted(unheard));
+  }
+
   /** Whether an order to rewind ends it, by taking the primary's whole copy. */
   static boolean awaitsRewind(@Nullable RefreshFailure trouble) {
+    return advisesRewind(trouble) || (trouble != null && trouble.kind == Kind.LAGGING);
+  }
+
+  /** Whether its alarm offers that order. */
+  static boolean advisesRewind(@Nullable RefreshFailure trouble) {
     return trouble != null && (trouble.kind == Kind.BEHIND || trouble.kind == Kind.STUCK);
   }
 
@@ -22,6 +34,8 @@ public record RefreshFailure(Kind kind, String cause) {
   public enum Kind {
     UNREACHABLE(AlarmKind.PRIMARY_UNREACHABLE),
     BEHIND(AlarmKind.PRIMARY_BEHIND),
+    /** The only one of two addresses that replies is behind. */
+    LAGGING(AlarmKind.PRIMARY_BEHIND),
     /** The primary has the next serials, but they could not be taken. */
     STUCK(AlarmKind.TRANSFER_FAILED),
     FAILED(AlarmKind.TRANSFER_FAILED);

@@ -210,7 +210,7 @@ public final class Refresher {
                 if (check.doubted) {
                   doubted.add(apex);
                 }
-                note(source, failure, check.beganAt);
+                note(source, failure, check);
                 return new Agenda.Next(timer(source, RETRY_FROM_END), true);
               }
               if (check.copied) {
@@ -253,7 +253,7 @@ public final class Refresher {
     return afterGap || (now + phase) / period > (standing.confirmedAt() + phase) / period;
   }
 
-  private void note(Source source, Throwable failure, long at) {
+  private void note(Source source, Throwable failure, Check check) {
     if (Check.isOurs(failure)) {
       return;
     }
@@ -265,7 +265,11 @@ public final class Refresher {
           case Check.Stuck _ -> RefreshFailure.Kind.STUCK;
           default -> RefreshFailure.Kind.FAILED;
         };
-    RefreshFailure trouble = new RefreshFailure(kind, DnsClient.explain(cause));
+    Server unheard = check.unheard;
+    RefreshFailure trouble =
+        kind == RefreshFailure.Kind.BEHIND && unheard != null
+            ? RefreshFailure.lagging(unheard)
+            : new RefreshFailure(kind, DnsClient.explain(cause));
     if (Upstream.isBehind(trouble)) {
       doubted.add(source.apex());
     } else if (unreported.get(source.apex()) instanceof Failed earlier
@@ -275,7 +279,7 @@ public final class Refresher {
     }
     if (!trouble.equals(standing(source).trouble())
         || (!source.catalog() && upstream.zones.isMisdated(source.apex(), replica.clock().now()))) {
-      unreported.put(source.apex(), new Failed(source.apex(), trouble, at));
+      unreported.put(source.apex(), new Failed(source.apex(), trouble, check.beganAt));
     }
   }
 

@@ -3,6 +3,7 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import interisland.base.health.Failures;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -38,7 +40,7 @@ final class SecondLook {
 
   private final StateContext replica;
   private final Upstream upstream;
-  private final Offers offers;
+  private final BiFunction<Source, Rr, CompletableFuture<Offers.Offer>> offers;
   private final Function<Source, CompletableFuture<Zone>> copier;
   private final Source own;
   private final List<Name> leaving;
@@ -52,7 +54,7 @@ final class SecondLook {
   SecondLook(
       StateContext replica,
       Upstream upstream,
-      Offers offers,
+      BiFunction<Source, Rr, CompletableFuture<Offers.Offer>> offers,
       Function<Source, CompletableFuture<Zone>> copier,
       Source own,
       List<Name> leaving) {
@@ -113,7 +115,7 @@ final class SecondLook {
   /** Gives whether the catalog has changed. */
   private CompletableFuture<Boolean> look(Source catalog) {
     return requireNonNull(read.get(catalog))
-        .map(soa -> offers.ask(catalog, soa).thenApply(offer -> soa.sameData(offer.soa())))
+        .map(soa -> offers.apply(catalog, soa).thenApply(offer -> soa.sameData(offer.soa())))
         .orElse(completedFuture(false))
         .thenComposeAsync(same -> same ? completedFuture(false) : reread(catalog), replica.loop())
         .exceptionallyComposeAsync(
@@ -124,7 +126,11 @@ final class SecondLook {
               throw new Unsure(
                   leaving,
                   "the catalog %s cannot be read (%s). Mend that, or run `interisland primary remove %1$s`"
-                      .formatted(catalog.apex(), DnsClient.explain(failure)));
+                      .formatted(
+                          catalog.apex(),
+                          Failures.cause(failure) instanceof Check.Behind
+                              ? "its primary gives only an outdated version"
+                              : DnsClient.explain(failure)));
             },
             replica.loop());
   }

@@ -3,6 +3,7 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
@@ -112,7 +113,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             keyspace().key(6),
             keyspace().key(14),
             new Uploads(replica, apex -> key(12, apex), apex -> key(Keyspace.FILED_BRIEFLY, apex)));
-    catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
+    catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8), keyspace().key(16));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
     ignored = new IgnoredMembers(store, keyspace().key(10));
@@ -250,7 +251,29 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   }
 
   static boolean isBehind(@Nullable RefreshFailure trouble) {
-    return trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND;
+    return trouble != null && trouble.kind().alarm == AlarmKind.PRIMARY_BEHIND;
+  }
+
+  /**
+   * The zone or catalog whose restore has left it unknown how far this source got, or null if there
+   * is none. An order to rewind that one accepts the doubt.
+   */
+  @Nullable Name unconfirmedSinceRestore(Source source) {
+    Name apex = source.apex();
+    if (source.catalog()) {
+      return isDoubted(apex) && suffixes.unreadCatalogs().contains(apex) ? apex : null;
+    }
+    Zone zone = zones.get(apex);
+    if (zones.isRewound(apex)) {
+      return null;
+    }
+    if (zone != null) {
+      return zone.info().behind() ? apex : null;
+    }
+    return suffixes.unreadCatalogs().stream()
+        .filter(source::isMemberOf)
+        .findFirst()
+        .orElse(zones.isRestored(apex) && suffixes.wasRestored() ? apex : null);
   }
 
   @Override
@@ -285,6 +308,12 @@ public final class Upstream implements StateModule<UpstreamCommand> {
           install(install.source(), () -> zones.install(install));
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
+      case UpstreamCommand.Seen(Source catalog, int serial) -> {
+        if (!catalog.equals(sources.get(catalog.apex()))) {
+          throw FollowedZones.overtaken();
+        }
+        catalogs.see(catalog.apex(), serial);
+      }
       case Enrol enrol -> enrol(enrol);
       case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);
       case UpstreamCommand.Holding holding -> {
@@ -330,6 +359,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(source, null);
     if (!source.catalog()) {
       zones.attach(source, old);
+      if (zones.get(apex) == null && suffixes.awaitsOrder(apex)) {
+        zones.markRestored(apex); // the order repeats one that came after the backup
+      }
     }
     due.accept(source);
   }
@@ -362,21 +394,20 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!ZonePattern.anyMatches(patterns, apex) || (source.catalog() && !withCatalogs)) {
         continue;
       }
-      if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
+      if (source.catalog()
+          && !RefreshFailure.advisesRewind(troubles.of(apex))
+          && patterns.contains(new ZonePattern(apex))
+          && departures.confirm(apex)) {
+        catalogs.forget(apex);
+        rewound.add(apex);
+      } else if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
         if (source.catalog()) {
-          catalogs.forget(apex);
+          catalogs.rewind(apex);
         } else if (isBehind(troubles.of(apex))) {
           zones.takeAnySerial(apex);
         } else {
           zones.allowSkipping(apex);
         }
-        due.accept(source);
-        rewound.add(apex);
-      } else if (source.catalog()
-          && patterns.contains(new ZonePattern(apex))
-          && departures.confirm(apex)) {
-        catalogs.forget(apex);
-        due.accept(source);
         rewound.add(apex);
       } else if (source.catalog()
           ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
@@ -384,10 +415,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         rewound.add(apex);
       } else if (patterns.contains(new ZonePattern(apex)) && zones.isShifted(apex)) {
         zones.takeAnySerial(apex);
-        due.accept(source);
         rewound.add(apex);
       }
     }
+    rewound.forEach(this::makeDue);
     return rewound;
   }
 

@@ -80,6 +80,9 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    */
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
 
+  /** A primary has shown this serial of a catalog, so no older version may be taken. */
+  record Seen(Source catalog, int serial) implements UpstreamCommand {}
+
   /**
    * Some of a catalog's changes, removals first. They include the members that it may not add.
    *

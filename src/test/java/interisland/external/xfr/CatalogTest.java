@@ -107,6 +107,80 @@ class CatalogTest {
     assertThat(zones()).containsExactly("earth.", "two.earth.");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderToFollowItAgainTakesNoOlderVersion(boolean removedFirst, @TempDir Path folder) {
+    publish(2, VERSION, ONE, TWO);
+    publish(1, VERSION, ONE);
+    if (removedFirst) {
+      rig.order(new UpstreamCommand.Unfollow(Name.of("cat."), false));
+    }
+    rig.replica.restart(folder);
+    rig.follow("cat.", true);
+    assertThat(zones()).contains("two.earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    rig.rewind("cat.");
+    assertThat(zones()).containsExactly("earth.", "one.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void norDoesTheConfirmationOfARemoval() {
+    list(2, 10);
+    list(3, 4);
+    rig.serve("cat.", 1, VERSION, TWO);
+    rig.rewind("cat.");
+    assertThat(zones()).doesNotContain("two.earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    list(3, 4);
+    assertThat(members()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderVersionOfAnotherCatalogDoesNotShowThatAMemberIsGone(boolean newerWasBroken) {
+    publishOther(1);
+    publishOther(2);
+    if (newerWasBroken) {
+      rig.serve("other.", 3);
+      rig.notifyOf("other.");
+    } else {
+      publishOther(3);
+    }
+    publishOther(2);
+    Head before = one().head();
+    publish(2, VERSION, TWO);
+    assertThat(zones()).contains("one.earth.");
+
+    publishOther(4, "one");
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(one().head()).isEqualTo(before);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aVersionThatWasOnlyPartlyTakenIsNotUndoneByAnOlderOne() {
+    list(2, 4);
+    rig.follow("refused.", true);
+    list(4, 3, List.of(TWO));
+    list(3, 4);
+    rig.order(new UpstreamCommand.Unfollow(Name.of("refused."), false));
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(zones()).contains("two.earth.");
+  }
+
+  @Test
+  void membersWhoseRemovalIsHeldGetTheCatalogsNewAddress() {
+    publish(2, VERSION);
+    Server moved = new Server("192.0.2.9", 53, null);
+    rig.order(
+        new UpstreamCommand.Follow(new Source(Name.of("cat."), moved, Rig.BOUND_MS, true, null)));
+    assertThat(rig.upstream.source(one().apex()).primary()).isEqualTo(moved);
+    assertThat(rig.alarms()).containsExactly("catalog-removal-held");
+  }
+
   @Test
   void theChangesOfACheckThatWasOvertakenAreVoid() {
     Source catalog = Objects.requireNonNull(rig.upstream.source(Name.of("cat.")));
