@@ -17,6 +17,7 @@ import interisland.external.xfr.TransferReader.FirstDeltas;
 import interisland.external.xfr.TransferReader.LargeDelta;
 import interisland.external.xfr.TransferReader.NothingNewer;
 import interisland.external.xfr.TransferReader.Result;
+import interisland.external.xfr.TransferReader.Undone;
 import interisland.external.xfr.TransferReader.Whole;
 import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -242,7 +244,7 @@ final class Check {
 
   /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
   private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
-    return changesAfter(requireNonNull(ours.soa()), goal)
+    return changesAfter(requireNonNull(ours.soa()), reader -> reader.towards(goal))
         .thenComposeAsync(
             result ->
                 switch (result) {
@@ -329,11 +331,11 @@ final class Check {
 
   /** Takes as many IXFRs as the heap makes necessary. */
   private CompletableFuture<Boolean> takeSteps(Rr held) {
-    return changesAfter(held, null)
+    return changesAfter(held, UnaryOperator.identity())
         .thenComposeAsync(
             result ->
                 switch (result) {
-                  case NothingNewer _ ->
+                  case NothingNewer _, Undone _ ->
                       throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
                   case Whole whole -> adopt(whole.zone(), false);
                   case Deltas all -> advance(Serials.of(held), all.deltas(), true);
@@ -347,8 +349,56 @@ final class Check {
     return copy()
         .thenComposeAsync(
             theirs ->
-                catchUp(theirs, true, true)
+                beginAsHandedOver(theirs, true)
+                    .thenComposeAsync(_ -> catchUp(theirs, true, true), replica.loop())
                     .thenComposeAsync(_ -> adopt(theirs, false), replica.loop()),
+            replica.loop());
+  }
+
+  /**
+   * Begins a zone that has moved here with the version that its deed names, so that its subscribers
+   * skip no serial. That version is worked out from the copy and the primary's IXFR. The copy comes
+   * first only if that IXFR does not lead back there, or fails twice though the primary replies in
+   * between.
+   */
+  private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
+    // A restored island may have shown later serials, in the life that it lost.
+    OptionalInt last =
+        source.catalog() || upstream.suffixes.wasRestored()
+            ? OptionalInt.empty()
+            : upstream.zones.handedOverAt(apex);
+    if (last.isEmpty() || !Serials.isNewer(serial(theirs), last.getAsInt())) {
+      return completedFuture(false);
+    }
+    Rr from = Serials.with(requireNonNull(theirs.soa()), last.getAsInt());
+    return changesAfter(from, reader -> reader.backFrom(theirs))
+        .thenComposeAsync(
+            result ->
+                result instanceof Undone undone
+                    ? beginUnconfirmed(undone.version().before(theirs))
+                    : completedFuture(false),
+            replica.background())
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (forbidsCopy(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return firstTry
+                  ? ask(source, from)
+                      .thenComposeAsync(_ -> beginAsHandedOver(theirs, false), replica.loop())
+                  : completedFuture(false);
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Boolean> beginUnconfirmed(Zone earlier) {
+    Iterator<byte[]> parts = CopyCodec.encodeQuickly(earlier);
+    return completedFuture(earlier)
+        .thenComposeAsync(
+            _ ->
+                upstream.zones.objection(earlier) == null
+                    ? install(parts, 0)
+                    : completedFuture(false),
             replica.loop());
   }
 
@@ -412,14 +462,14 @@ final class Check {
   }
 
   /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */
-  private CompletableFuture<Result> changesAfter(Rr held, @Nullable Goal goal) {
+  private CompletableFuture<Result> changesAfter(Rr held, UnaryOperator<TransferReader> aim) {
     Message query = SoaQueries.ixfr(client, shift.toTheirs(held));
     AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
     return failover
         .ask(
             primary,
             address -> {
-              var reader = reader(source, OptionalInt.of(Serials.of(held))).towards(goal);
+              var reader = aim.apply(reader(source, OptionalInt.of(Serials.of(held))));
               return read(address, query, reader)
                   .whenComplete(
                       (_, failure) -> {
@@ -470,7 +520,7 @@ final class Check {
             || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
       return inBackground(() -> CopyCodec.encodeQuickly(theirs))
-          .thenComposeAsync(this::install, replica.loop());
+          .thenComposeAsync(parts -> install(parts, beganAt), replica.loop());
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
@@ -493,20 +543,21 @@ final class Check {
             replica.loop());
   }
 
-  private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
+  private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {
     return CommandSeries.propose(
             replica,
             parts,
             (index, part, last) ->
                 index == 0 && last
-                    ? new UpstreamCommand.Install(source, List.of(part), beganAt)
+                    ? new UpstreamCommand.Install(source, List.of(part), confirmedAt)
                     : new UpstreamCommand.CopyPart(source, beganAt, index, part, last))
         .thenComposeAsync(
-            count -> count == 1 ? completedFuture(false) : installParts(count), replica.loop());
+            count -> count == 1 ? completedFuture(false) : installParts(count, confirmedAt),
+            replica.loop());
   }
 
-  private CompletableFuture<Boolean> installParts(int count) {
-    var command = new UpstreamCommand.InstallParts(source, beganAt, count, beganAt);
+  private CompletableFuture<Boolean> installParts(int count, long confirmedAt) {
+    var command = new UpstreamCommand.InstallParts(source, beganAt, count, confirmedAt);
     return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
   }
 

@@ -15,6 +15,7 @@ import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.PrimarySerials;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class FollowedZones {
 
   private final StateContext replica;
   private final Ledger ledger;
+  private final FollowedPlaces places;
   private final OwnSerials serials;
   private final PrimarySerials primaries;
   private final LastUpdates lastUpdates;
@@ -66,6 +69,7 @@ final class FollowedZones {
   FollowedZones(
       StateContext replica,
       Ledger ledger,
+      FollowedPlaces places,
       Consumer<Name> infoChanged,
       ByteWriter uncheckedPrefix,
       ByteWriter rewoundPrefix,
@@ -75,6 +79,7 @@ final class FollowedZones {
     this.copies = copies;
     this.replica = replica;
     this.ledger = ledger;
+    this.places = places;
     this.infoChanged = infoChanged;
     serials = new OwnSerials(replica, ledger);
     primaries = new PrimarySerials(replica, ledger);
@@ -211,7 +216,17 @@ final class FollowedZones {
     if (!Serials.isAtLeast(serial, last)) {
       return RefreshFailure.older(serial, last);
     }
-    return serials.differs(copy) ? RefreshFailure.DIFFERENT : null;
+    Predicate<byte[]> promise = serial == last ? places.promise(apex) : null;
+    boolean differs =
+        serials.differs(copy) || (promise != null && !promise.test(Ledger.Copy.of(copy).digest()));
+    return differs ? RefreshFailure.DIFFERENT : null;
+  }
+
+  /** The serial at which a deed handed over an awaited zone, unless an order lets it be skipped. */
+  OptionalInt handedOverAt(Name apex) {
+    return places.promise(apex) == null || get(apex) != null || maySkip(apex)
+        ? OptionalInt.empty()
+        : serials.lastSerial(apex);
   }
 
   void hadFollowed(Name apex, int serial) {

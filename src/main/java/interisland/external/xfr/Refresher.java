@@ -278,6 +278,7 @@ public final class Refresher {
       return;
     }
     if (!trouble.equals(standing(source).trouble())
+        || upstream.lacksPlace(source)
         || (!source.catalog() && upstream.zones.isMisdated(source.apex(), replica.clock().now()))) {
       unreported.put(source.apex(), new Failed(source.apex(), trouble, check.beganAt));
     }

@@ -56,6 +56,9 @@ final class TransferReader {
   /** The first of them, which does not fit the heap, and how many are left. */
   record LargeDelta(NextVersion version, int left) implements Result {}
 
+  /** The way back from the goal to the serial that was asked from. */
+  record Undone(EarlierVersion version) implements Result {}
+
   private final Name apex;
   private final OptionalInt from;
   private final HeapShare.Lease heap;
@@ -84,6 +87,8 @@ final class TransferReader {
   private long keptBytes;
   private @Nullable Goal goal;
   private Shift shift = Shift.NONE;
+  private boolean backwards;
+  private @Nullable EarlierVersion earlier;
   private long gained;
   private boolean goalMet;
 
@@ -111,6 +116,13 @@ final class TransferReader {
   TransferReader shiftedBy(Shift by) {
     shift = by;
     return this;
+  }
+
+  /** Undoes the deltas up to this copy, and keeps none. Call it before reading. */
+  TransferReader backFrom(Zone copy) {
+    backwards = true;
+    keeping = false;
+    return towards(new Goal(copy, copy, false));
   }
 
   /** Whether the primary has begun to send deltas. */
@@ -198,6 +210,9 @@ final class TransferReader {
   }
 
   private void readEdit(Rr record) {
+    if (earlier != null && !goalMet) {
+      earlier.undo(record, adding == null);
+    }
     if (goal != null) {
       gained += adding == null ? -Goal.hash(record) : Goal.hash(record);
     }
@@ -227,11 +242,16 @@ final class TransferReader {
           "its history has a hole between serials %s and %s"
               .formatted(Integer.toUnsignedString(reached), serial(soa)));
     } else if (reached != Serials.of(newest)) {
+      if (backwards && earlier == null) {
+        earlier = new EarlierVersion(soa, heap, background);
+      }
       adding = null;
       edits = new ArrayList<>();
       hold(soa);
     } else if (goal != null && !goalMet) {
       result = new Deltas(List.of());
+    } else if (earlier != null) {
+      result = new Undone(earlier);
     } else if (large != null) {
       result = new LargeDelta(large, ended - 1);
     } else {

@@ -28,6 +28,7 @@ import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -75,6 +76,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private final MirroredTable<Name, Boolean> doubted;
 
   final OwnSuffixes suffixes;
+  private final FollowedPlaces places;
   final FollowedZones zones;
   final IgnoredMembers ignored;
   final Departures departures;
@@ -95,7 +97,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       Ledger ledger,
       Supplier<Federation> federation,
       OwnSuffixes suffixes,
+      FollowedPlaces places,
       Consumer<Name> infoChanged) {
+    this.places = places;
     this.suffixes = suffixes;
     this.replica = replica;
 
@@ -107,6 +111,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         new FollowedZones(
             replica,
             ledger,
+            places,
             infoChanged,
             keyspace().key(1),
             keyspace().key(5),
@@ -119,6 +124,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     ignored = new IgnoredMembers(store, keyspace().key(10));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
+    places.onReceived(this::received);
   }
 
   /**
@@ -283,6 +289,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         requireUncatalogued(follow.source().apex());
         follow(follow.source());
       }
+      case Unfollow(Name apex, boolean drop) when isMovedMember(apex) -> disown(apex, drop);
       case Unfollow unfollow -> {
         requireUncatalogued(unfollow.apex());
         unfollow(unfollow.apex(), unfollow.drop());
@@ -373,6 +380,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
     if (!old.catalog()) {
       zones.detach(apex, drop);
+      places.release(apex);
     }
     sources.put(apex, null);
     sourceCount--;
@@ -543,10 +551,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     join(heir);
     departures.count(next, 0, 1);
-    // That catalog's alarm is out of date, and so is any check of it that is under way.
-    catalogs.revise(next, catalogs.revision(next));
-    doubted.put(next, true);
-    makeDue(next);
+    readAgain(next);
   }
 
   private void confirm(Confirmed confirmed) {
@@ -579,6 +584,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!source.catalog()) {
         zones.mendDate(failed.apex());
       }
+      if (lacksPlace(source)) {
+        places.reserve(failed.apex());
+      }
       if (isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
       }
@@ -593,13 +601,50 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
   }
 
-  private void requireUncatalogued(Name apex) {
+  /** Whether a failed check must keep the zone above from denying this one's names. */
+  boolean lacksPlace(Source source) {
+    return !source.catalog() && places.mayReserve(source.apex());
+  }
+
+  /** A member goes unasked once it has moved. An operator's own order to follow a zone stands. */
+  private void received(Name apex) {
+    if (isMovedMember(apex)) {
+      disown(apex, true);
+    }
+  }
+
+  private boolean isMovedMember(Name apex) {
+    return catalogOf(apex) != null && (suffixes.isOutdated(apex) || foreign(apex) != null);
+  }
+
+  /** Makes a member that has moved away one that its catalog lists and may not add. */
+  private void disown(Name apex, boolean drop) {
+    Source member = requireNonNull(sources.get(apex));
+    unfollow(apex, drop);
+    ignored.add(member);
+    readAgain(requireNonNull(member.member()).catalog());
+  }
+
+  /** The catalog's alarm is out of date, and so is any check of it that is under way. */
+  private void readAgain(Name catalog) {
+    catalogs.revise(catalog, catalogs.revision(catalog));
+    doubted.put(catalog, true);
+    makeDue(catalog);
+  }
+
+  /** The followed catalog that the zone is a member of. */
+  private @Nullable Name catalogOf(Name apex) {
     Source source = sources.get(apex);
     Source.Membership member = source == null ? null : source.member();
-    if (member != null && sources.get(member.catalog()) != null) {
+    return member != null && sources.get(member.catalog()) != null ? member.catalog() : null;
+  }
+
+  private void requireUncatalogued(Name apex) {
+    Name catalog = catalogOf(apex);
+    if (catalog != null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          apex + " is a member of the catalog " + member.catalog() + "; change it there");
+          apex + " is a member of the catalog " + catalog + "; change it there");
     }
   }
 

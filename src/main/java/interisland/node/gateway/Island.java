@@ -52,7 +52,14 @@ public record Island(
         state.add(new OwnSuffixes(state, ledger, directory::federation, directory::awaitsJoins));
     Feeds feeds = new Feeds(state, ledger, transport, directory, suffixes);
     Upstream upstream =
-        state.add(new Upstream(state, ledger, directory::federation, suffixes, feeds::infoChanged));
+        state.add(
+            new Upstream(
+                state,
+                ledger,
+                directory::federation,
+                suffixes,
+                feeds.followedPlaces(),
+                feeds::infoChanged));
     Ceilings ceilings = state.add(new Ceilings(state, ledger));
     UpdateSubject updates = state.add(new UpdateSubject(state, ledger, upstream::follows));
     state.add(feeds);

@@ -56,7 +56,10 @@ public record LastShown(
 
   /** Whether the zone is known to have other records than this version. */
   boolean differsFrom(Zone zone) {
-    byte[] other = digestOf(zone);
+    return differsFrom(digestOf(zone));
+  }
+
+  boolean differsFrom(byte @Nullable [] other) {
     if (digest == null || other == null) {
       return false;
     }

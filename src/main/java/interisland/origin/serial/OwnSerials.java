@@ -117,7 +117,12 @@ public final class OwnSerials {
 
   /** Whether these records are known not to be those that the apex last had. */
   public boolean differs(Zone built) {
-    Ending ending = ApexSerials.read(store, built.apex()).ending;
+    ApexSerials record = ApexSerials.read(store, built.apex());
+    LastShown shown = shownSince(built.apex(), record);
+    if (shown != null && shown.serial() == serialOf(built)) {
+      return shown.differsFrom(Ledger.Copy.of(built).digest());
+    }
+    Ending ending = record.ending;
     return ending != null
         && ending.digest() != null
         && ending.serial() == serialOf(built)
@@ -556,7 +561,7 @@ public final class OwnSerials {
   }
 
   /** Whether an own zone's serials come from a primary. */
-  static boolean isFollowed(Zone zone) {
+  public static boolean isFollowed(Zone zone) {
     return zone.whole() && zone.info().confirmedAt() != ZoneInfo.WITH_ORIGIN;
   }
 

@@ -14,6 +14,7 @@ import interisland.dtn.stream.Transport;
 import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.LocalPlaces;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.model.Carryover;
@@ -22,6 +23,7 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.move.Arrivals;
 import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.move.Taking;
 import interisland.replication.feed.publish.Ancestry;
@@ -223,6 +225,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     }
 
     @Override
+    public void received(Name apex) {
+      listeners.forEach(listener -> listener.received(apex));
+    }
+
+    @Override
     public void suffixesMoved() {
       listeners.forEach(FeedListener::suffixesMoved);
     }
@@ -315,7 +322,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   /** Whether a zone has come here with its suffix, and has been neither added nor given up. */
   public boolean isAwaited(Name apex) {
-    return registry().tenures.awaited().containsKey(apex);
+    return registry().tenures.awaited().containsKey(apex) && !registry().tenures.isReserved(apex);
   }
 
   /** The bound of a new zone whose order names none. A zone that has moved here keeps its own. */
@@ -418,6 +425,10 @@ public final class Feeds implements StateModule<FeedCommand> {
    */
   public boolean isRemovedLocal(Name apex) {
     return context.suffixes().local().awaitsPublish(apex) && context.zone(apex) == null;
+  }
+
+  public FollowedPlaces followedPlaces() {
+    return new Arrivals(context, () -> registry().tenures, hiding, this::listen);
   }
 
   public LocalPlaces localPlaces() {

@@ -11,6 +11,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.OwnZones;
 import interisland.zone.Zone;
@@ -25,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -37,6 +40,28 @@ final class Rig {
   static final InetAddress PRIMARY_HOST = InetAddress.ofLiteral(PRIMARY.host());
   static final long BOUND_MS = 4_000_000;
   static final long REFRESH_MS = 600_000;
+
+  /** An island with no feeds has no deeds, and tells nobody of its zones. */
+  private static final class NoFeeds implements FollowedPlaces {
+    @Override
+    public Predicate<byte[]> promise(Name apex) {
+      return null;
+    }
+
+    @Override
+    public boolean mayReserve(Name apex) {
+      return false;
+    }
+
+    @Override
+    public void reserve(Name apex) {}
+
+    @Override
+    public void release(Name apex) {}
+
+    @Override
+    public void onReceived(Consumer<Name> listener) {}
+  }
 
   final Scheduler scheduler = new Scheduler();
   long skippedMs;
@@ -54,7 +79,12 @@ final class Rig {
   final Upstream upstream =
       replica.state.add(
           new Upstream(
-              replica.state, ledger, () -> federation("earth."), suffixes, infoChanges::add));
+              replica.state,
+              ledger,
+              () -> federation("earth."),
+              suffixes,
+              new NoFeeds(),
+              infoChanges::add));
   final OwnZones ownZones =
       replica.state.add(
           new OwnZones(

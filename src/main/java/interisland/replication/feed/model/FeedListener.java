@@ -30,6 +30,9 @@ public interface FeedListener {
   /** Suffixes have changed hands, and the replicas have followed. */
   default void suffixesMoved() {}
 
+  /** A later holder has the very version that we keep of a zone from a primary. */
+  default void received(Name apex) {}
+
   /** One of our own zones was hidden or published. */
   default void hidingChanged(Name apex) {}
 

@@ -6,9 +6,12 @@ import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.wire.Context;
+import interisland.zone.Zone;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 
@@ -21,7 +24,10 @@ public record MoveAlarms(Context context, Registry registry) {
 
   public void check(Sink alarms) {
     checkOutdated(alarms);
-    var awaited = registry.tenures.awaited();
+    List<Name> awaited =
+        registry.tenures.awaited().keySet().stream()
+            .filter(apex -> !registry.tenures.isReserved(apex))
+            .toList();
     if (!awaited.isEmpty()) {
       alarms.raise(
           AlarmKind.ZONE_AWAITED,
@@ -29,7 +35,7 @@ public record MoveAlarms(Context context, Registry registry) {
           ("%d zone(s), among them %s, have come here with their suffix, and their names miss."
                   + " `zone add` the last island's export of each, or use `primary add` or `resolver add`."
                   + " To give one up, run `interisland zone remove %2$s`")
-              .formatted(awaited.size(), awaited.firstKey()));
+              .formatted(awaited.size(), awaited.getFirst()));
     }
     Federation federation = registry.topology().federation;
     Party self = federation.party(context.island());
@@ -47,7 +53,12 @@ public record MoveAlarms(Context context, Registry registry) {
     Name apex = outdated.first();
     String holder = Objects.requireNonNullElse(registry.topology().owner(apex), "no island");
     String step;
-    if (registry.tenures.isUnpromised(apex)) {
+    Zone zone = context.zone(apex);
+    if (zone != null && OwnSerials.isFollowed(zone)) {
+      step =
+          "It is from a primary. See that %s can follow it, and run `interisland primary remove %s --drop`"
+              .formatted(holder, apex);
+    } else if (registry.tenures.isUnpromised(apex)) {
       step =
           ("No deed names this version, so it may have the only copy of some updates. `zone export` it, see"
                   + " that the zone which replaces it at %s has them, and run `interisland zone remove %s --force`")

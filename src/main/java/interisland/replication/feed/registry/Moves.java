@@ -187,16 +187,20 @@ public final class Moves {
   }
 
   /**
-   * Removes a ceded zone once a later holder has that very version. A zone from a primary stays.
+   * Removes a ceded zone once a later holder has that very version. A zone from a primary is left
+   * to the listener.
    */
   public void received(String island, Control.Received receipt) {
     Name apex = receipt.apex();
     Zone zone = ceded.contains(apex) ? context.zone(apex) : null;
     if (zone != null
         && registry.tenures.isLaterHolder(apex, island, receipt.since())
-        && SerialGuard.isNumberedBy(context.island(), zone)
         && Arrays.equals(receipt.digest(), Papers.brief(zone.head().digest()))) {
-      new OwnSerials(context.replica(), context.ledger()).end(zone);
+      if (SerialGuard.isNumberedBy(context.island(), zone)) {
+        new OwnSerials(context.replica(), context.ledger()).end(zone);
+      } else {
+        listener.received(apex);
+      }
     }
   }
 

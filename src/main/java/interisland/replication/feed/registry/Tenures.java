@@ -148,6 +148,17 @@ public final class Tenures {
     changed();
   }
 
+  /** Awaits a zone that no deed has promised, but that a primary is to give. */
+  public void reserve(Name apex) {
+    await(apex, Papers.Promise.partOfZoneAt(context.island()), null);
+  }
+
+  /** Whether {@link #reserve} is why the zone is awaited. No deed has an island await itself. */
+  public boolean isReserved(Name apex) {
+    Papers.Promise promise = state.awaited.get(apex);
+    return promise != null && promise.isPartOfZoneAt(context.island());
+  }
+
   /** The unusual settings of an awaited zone. */
   public Optional<ZoneSettings> settings(Name apex) {
     return Optional.ofNullable(state.settings.get(apex));
@@ -291,6 +302,7 @@ public final class Tenures {
     return state.awaited.entrySet().stream()
         .filter(each -> each.getValue().isAny() && !each.getValue().keeper().equals(Deed.NOBODY))
         .map(Map.Entry::getKey)
+        .filter(suffix -> !isReserved(suffix))
         .filter(suffix -> suffix.isWithin(zone.apex()) && zone.whole() && zone.exists(suffix))
         .toList();
   }
