@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -271,6 +272,14 @@ class FollowedMoveTest {
     assertThat(List.of(earth, mars))
         .map(this::gateAt)
         .containsOnly(comes ? Answer.Status.OK : Answer.Status.NXDOMAIN);
+  }
+
+  @Test
+  @KnownBug("many-first-copies-fail")
+  void soDoThoseOfMoreThanAThousand() {
+    earth.replica.entry(() -> IntStream.range(0, 1000).forEach(i -> earth.feeds.followedPlaces().reserve(Name.of("z" + i + ".earth."))));
+    follow(earth, DEPOT);
+    assertThat(gateAt(earth)).as("many-first-copies-fail").isEqualTo(Answer.Status.MISS);
   }
 
   @Test

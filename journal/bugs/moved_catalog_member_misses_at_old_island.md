@@ -1,0 +1,14 @@
+# A catalog's member could not leave its old island
+
+Script: `moved_catalog_member_misses_at_old_island`. Found by the independent check of the connectors.
+
+**How it showed.** After a move the old island kept its copy, and its hosts missed the zone. `primary remove --drop` and `zone remove` were refused. After a move back it resolved nowhere.
+
+**Cause.** A zone from a primary ignored the new island's receipt and waited for an order, and no order could name a member.
+
+**Fix.** On the receipt a member is dropped, and becomes one that its catalog lists and may not add. So it is followed again if the suffix returns.
+`primary remove` does the same for a member that has moved, and `zone-moved` names that order. A zone that an operator follows by name still waits for it, so that the documented step does not begin to fail.
+
+**Tests.** In `FollowedMoveTest`: `aCatalogsMemberMovesThereAndBackWithNoOrderAtTheOldIsland` and `aMemberThatLunaHasInAnotherVersionGoesOnTheOrderThatTheAlarmNames`.
+
+**Cost.** The old island raises `catalog-member-ignored` while its catalog lists the zone, as for any member under another island's suffix.
