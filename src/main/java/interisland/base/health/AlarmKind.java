@@ -73,6 +73,9 @@ public enum AlarmKind {
           + " fails](../design/cluster.md#a-command-that-fails)",
       "If it lasts and all gateways say so, stop each and run `interisland skip`. Report it"),
   ENTRY_SKIPPED("The island gave up a command within the last day", "Keep the log, and report it"),
+  FEED_BEHIND(
+      "An origin is heard again after `link-silent` or `island-silent`, and its zones are not current yet",
+      "Wait for the backlog to arrive"),
   FEED_REJECTED(
       "A feed's message did not verify or apply, so the session starts again",
       "If it recurs, keep the log and report it"),
@@ -241,8 +244,7 @@ public enum AlarmKind {
   ZONE_STOPPED(
       "A zone's next transaction has failed three times, so it [is tried again only now and"
           + " then](../design/feeds.md#a-zone-that-stops)",
-      "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"
-          + ". If the cause is the heap, give the gateways more memory instead: a full copy could end them"),
+      "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"),
   ZONE_UNSOUND(
       "A lone gateway's zone [does not fit its" + " digest](../design/cluster.md#comparing-states)",
       "Restart the gateway, which rebuilds it from the disk. If the alarm stays, [replace"
