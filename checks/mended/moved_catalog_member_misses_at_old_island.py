@@ -30,7 +30,11 @@ FOLLOW = (
 
 def move(old, new, lunas):
     give("earth", {"luna": lunas})
-    assert wait(lambda: "zone-moved" in alarms(old) and "zone-awaited" in alarms(new))
+    # An island that follows the catalog already takes the zone at once, and the alarms may not be seen.
+    assert wait(
+        lambda: ("zone-moved" in alarms(old) and "zone-awaited" in alarms(new))
+        or ZONE in do(new, "primary list")
+    )
     do(new, FOLLOW)
     time.sleep(5)
     for words in (f"primary remove {ZONE} --drop", f"zone remove {ZONE} --force"):

@@ -52,10 +52,10 @@ notify("earth", CATALOG, FIRST if ONE else SECOND)
 assert wait(lambda: "primary-behind" in alarms("earth"), 30), alarms("earth")
 assert look("earth", NAME).values, "the member went before the order"
 if not CONTROL:
-    print(do("earth", ORDER + " --stale-after 604800").strip())
+    print(*attempt("earth", ORDER + " --stale-after 604800"))
 seen = watch("mars", NAME, "A", lambda seen: seen.kind == "NXDOMAIN", 15)
 verdict(
-    seen.values,
+    seen.values and "primary-behind" in alarms("earth"),
     f"{NAME} at Mars: {seen}; at Earth: {look('earth', NAME)}; Earth's alarms: {alarms('earth')}; "
     f"islands that can still export it: {[name for name in IPS if attempt(name, f'zone export {ZONE}')[0] == 0]}",
 )

@@ -11,4 +11,6 @@ Script: `moved_catalog_member_misses_at_old_island`. Found by the independent ch
 
 **Tests.** In `FollowedMoveTest`: `aCatalogsMemberMovesThereAndBackWithNoOrderAtTheOldIsland` and `aMemberThatLunaHasInAnotherVersionGoesOnTheOrderThatTheAlarmNames`.
 
+The script first waited for both alarms of the move back, which now ends by itself before they are seen. It also goes on once the new island follows the zone.
+
 **Cost.** The old island raises `catalog-member-ignored` while its catalog lists the zone, as for any member under another island's suffix.

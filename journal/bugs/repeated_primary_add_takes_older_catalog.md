@@ -13,6 +13,8 @@ It is the newest serial *seen*, and not the last one taken. A version whose remo
 
 **Tests.** In `CatalogTest`: `anOrderToFollowItAgainTakesNoOlderVersion`, `norDoesTheConfirmationOfARemoval` and `aVersionThatWasOnlyPartlyTakenIsNotUndoneByAnOlderOne`.
 
+The script first required the repeated order to succeed. That order now reports the refusal, as it does for an older zone. The script allows that, and also requires the alarm to stay.
+
 **Cost.** One more log entry for each version of a catalog. A catalog needs a `rewind` if it moves to a server with a lower serial, or if a broken version is withdrawn without a new serial.
 
 ## Leads of the same check

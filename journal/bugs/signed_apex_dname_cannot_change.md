@@ -19,7 +19,7 @@ The independent check ran the script again, which passed, and confirmed the stat
 ## The one ordinary name (KO30)
 
 A name that the transaction itself leaves below the DNAME must now have an NSEC3 record. `LargeVerdictTest.anOrdinaryNameMayNotTakeThatNsec3sPlace` failed without that.
-A draft cannot list its names, so one that was there before the DNAME, or came in an earlier piece, is still only counted. Lookups follow the DNAME all the same. `norMayOneThatWasThereBeforeTheDname` is expected to fail, as `apex-dname-over-one-name`.
+One that was there before the DNAME, or came in an earlier piece, was at first still only counted, since a draft could not list its names. It now can, and is asked to only when two names would be left, so the walk is short. `norMayOneThatWasThereBeforeTheDname` shows it.
 
 ## What an independent check then tried
 

@@ -48,6 +48,11 @@ public final class Revision {
     return contents.summary().size();
   }
 
+  /** As {@link Zone#names}, after the changes so far. */
+  public Iterable<Name> names() {
+    return latest().names(Node::hasRecords);
+  }
+
   public boolean isOpen() {
     return open;
   }

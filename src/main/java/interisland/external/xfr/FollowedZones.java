@@ -288,7 +288,10 @@ final class FollowedZones {
     install(install.source(), Ledger.Copy.of(builder.finish()), install.confirmedAt());
   }
 
-  /** Takes a zone's first copy, or one that is rewound. */
+  /**
+   * Takes a zone's first copy, or one that is rewound. One from before the primary's serial was
+   * confirmed at 0.
+   */
   private void install(Source source, Ledger.Copy copy, long confirmedAt) {
     Name apex = source.apex();
     Zone old = get(apex);
@@ -299,6 +302,9 @@ final class FollowedZones {
     serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     settle(apex);
+    if (confirmedAt == 0) {
+      unchecked.put(apex, true);
+    }
     if (old == null) {
       lastUpdates.forget(apex);
       serials.beginFollowing(copy, info);

@@ -253,7 +253,18 @@ final class Change {
       }
       names += Boolean.compare(owned.before.isEmpty(), owned.records.isEmpty());
     }
-    return names > (Admission.has(standing(apex), Type.NSEC3PARAM) ? 2 : 1);
+    return names > (Admission.has(standing(apex), Type.NSEC3PARAM) ? 2 : 1)
+        || (names == 2 && keepsOrdinaryName());
+  }
+
+  /** Whether a name that these edits leave alone is neither the apex nor an NSEC3's owner. */
+  private boolean keepsOrdinaryName() {
+    for (Name name : draft.names()) {
+      if (!name.equals(apex) && !owners.containsKey(name) && !draft.owns(name, Type.NSEC3)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How many of the names just below this one cease to exist. */

@@ -33,6 +33,9 @@ public interface Draft {
   /** How many names own records, the apex included. */
   long size();
 
+  /** Those names, in an order that may differ from node to node. */
+  Iterable<Name> names();
+
   /** How many pieces wait for the end of their transaction. */
   int pieces();
 

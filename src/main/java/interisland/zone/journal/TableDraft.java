@@ -84,6 +84,11 @@ final class TableDraft implements Draft, Held {
   }
 
   @Override
+  public Iterable<Name> names() {
+    return revision.names();
+  }
+
+  @Override
   public int pieces() {
     return steps.openPieces();
   }

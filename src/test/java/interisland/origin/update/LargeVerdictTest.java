@@ -2,7 +2,6 @@ package interisland.origin.update;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -227,12 +226,10 @@ class LargeVerdictTest {
   }
 
   @Test
-  @KnownBug("apex-dname-over-one-name")
   void norMayOneThatWasThereBeforeTheDname() {
     Origin origin = new Origin(List.of("a.earth. 1 TXT x", "earth. 0 NSEC3PARAM 1 0 0 -"));
     assertThat(origin.apply(edit(List.of(), List.of("earth. 60 DNAME a."))).refusal())
-        .as("apex-dname-over-one-name")
-        .isNotNull();
+        .hasMessageContaining("names below");
   }
 
   @Test

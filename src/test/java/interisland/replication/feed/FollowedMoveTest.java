@@ -277,7 +277,10 @@ class FollowedMoveTest {
   @Test
   @KnownBug("many-first-copies-fail")
   void soDoThoseOfMoreThanAThousand() {
-    earth.replica.entry(() -> IntStream.range(0, 1000).forEach(i -> earth.feeds.followedPlaces().reserve(Name.of("z" + i + ".earth."))));
+    earth.replica.entry(
+        () ->
+            IntStream.range(0, 1000)
+                .forEach(i -> earth.feeds.followedPlaces().reserve(Name.of("z" + i + ".earth."))));
     follow(earth, DEPOT);
     assertThat(gateAt(earth)).as("many-first-copies-fail").isEqualTo(Answer.Status.MISS);
   }
