@@ -224,6 +224,10 @@ public enum AlarmKind {
       "A gateway's folder is empty, damaged or old",
       "It mends itself if a majority is running. Otherwise `vouch` for a folder that was"
           + " only moved, `salvage` a damaged one, or `restore` a backup"),
+  FIRST_START(
+      "A gateway that has just been formed or restored has not heard every member",
+      "Start the members that it names, or [begin without"
+          + " them](../guide/deployment.md#5-start-on-every-machine)"),
   UPGRADE_HELD(
       "A gateway has had a new package for ten minutes, and still runs the earlier version",
       "[Install the package](../guide/deployment.md#upgrading) on the members that it names,"
@@ -246,8 +250,8 @@ public enum AlarmKind {
           + " then](../design/feeds.md#a-zone-that-stops)",
       "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"),
   ZONE_UNSOUND(
-      "A lone gateway's zone [does not fit its" + " digest](../design/cluster.md#comparing-states)",
-      "Restart the gateway, which rebuilds it from the disk. If the alarm stays, [replace"
+      "A zone [does not fit its digest](../design/cluster.md#comparing-states)",
+      "Restart each gateway, which rebuilds it from the disk. If the alarm stays, [replace"
           + " the zone](../guide/runbooks.md#replace-an-unsound-zone). Test the machine's memory");
 
   /** Remedies that several kinds have. */

@@ -16,12 +16,15 @@ public enum NodeAlarm {
   DAMAGED_JOURNAL(
       AlarmKind.UNTRUSTED_FOLDER,
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
+  FIRST_START(
+      AlarmKind.FIRST_START,
+      "it has just been formed or restored, and waits for %s, which may hold updates that it lacks. Start them. If they have not run since the island was formed or restored, you may instead stop this gateway, run `interisland vouch CONFIG`, and start it again"),
   ASTRAY(
       AlarmKind.ASTRAY,
       "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),
   REAPPLIED(
       AlarmKind.ASTRAY,
-      "its store at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
+      "its state at log entry %s was not what its checkpoint and its log give, and has been made again from them. This is a bug or bad memory: keep its log, and report it"),
   MEMBERS_DIFFER(
       AlarmKind.MEMBERS_DIFFER,
       "the members' states differ in %s, and no majority agrees. Nothing is answered from those parts meanwhile. Start any member that is down. If it lasts, find out which gateway is right. If that is a majority, empty the data folder of the others; otherwise run `interisland salvage` there"),

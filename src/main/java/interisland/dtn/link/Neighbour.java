@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.base.time.MissionClock;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Neighbour {
   final HopReceiver receiver;
   final Keepalive keepalive = new Keepalive();
 
+  final Ways ways = new Ways();
   final BlindAim aim = new BlindAim();
   HopSender sender;
   Timing timing;
@@ -32,12 +34,18 @@ final class Neighbour {
   private long heardAt;
   private byte[] lastTag = {};
 
-  Neighbour(String name, HopReceiver receiver, HopSender sender, Timing timing, Outages outages) {
+  Neighbour(
+      String name,
+      HopReceiver receiver,
+      HopSender sender,
+      Topology topology,
+      MissionClock clock,
+      Outages outages) {
     this.outages = outages;
     this.name = name;
     this.receiver = receiver;
     this.sender = sender;
-    this.timing = timing;
+    this.timing = new Timing(topology, name, clock, ways);
   }
 
   /** A bundle with this tag has reached one of our nodes. */
@@ -73,8 +81,12 @@ final class Neighbour {
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
-      case Frame.Probe _, Frame.Invitation _ -> receiver.probed();
+      case Frame.Acceptance(int run) -> sender.accepted(run, timing, now);
+      case Frame.Ration _ -> {} // it concerns the link's routes
+      case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
+      case Frame.SizeAnswer answer when answer.equals(OwnFault.TRIAL_ANSWER) -> {}
+      case Frame.SizeAnswer answer when answer.equals(Ways.TRIAL_ANSWER) -> timing.takePlannedWay();
       case Frame.SizeAnswer(int passed) -> sender.size.passed(passed);
       case Frame.Mark _ -> {} // only the link knows of fragments, and answers
       case Frame.Check _ -> {} // its connection's layer answers
@@ -89,6 +101,12 @@ final class Neighbour {
   void owe(Frame answer) {
     answers.removeIf(answer.getClass()::isInstance);
     answers.add(answer);
+  }
+
+  void tell(Frame.Ration ration) {
+    answers.removeIf(
+        each -> each instanceof Frame.Ration last && last.destination() == ration.destination());
+    answers.add(ration);
   }
 
   /** How large the datagrams of this frame's bundle may be. */
@@ -140,7 +158,9 @@ final class Neighbour {
   /** Whether the neighbour is silent, and this frame asks it for a sign of life. */
   boolean isSoughtBy(Frame frame) {
     return sender.isSilent()
-        && (frame instanceof Frame.Invitation || frame.equals(new Frame.Probe(false)));
+        && (frame instanceof Frame.Invitation
+            || frame instanceof Frame.Summons
+            || frame.equals(new Frame.Probe(false)));
   }
 
   /** Whether this frame is a hail that follows an unanswered one. */
@@ -156,6 +176,7 @@ final class Neighbour {
   private static boolean mayRevive(Frame frame) {
     return frame instanceof Frame.Probe
         || frame instanceof Frame.Invitation
+        || frame instanceof Frame.Summons
         || (frame instanceof Frame.Lone(Frame.Source alone) && mayRevive(alone))
         || (frame instanceof Frame.Source source && Packet.read(source.packet()).isNotice());
   }
