@@ -11,6 +11,8 @@ Names that the zone above has itself, or from a resolver, stay there. Otherwise 
 
 **Test.** `FollowedMoveTest.theNamesOfAZoneWhoseFirstCopyFailsMissUntilItComesOrIsGivenUp`.
 
+`PrimaryBehindIT` expected REFUSED for such a zone with none above it, and now expects a miss.
+
 **Cost.** Those names miss, and the zone list changes once more.
 
 **What is left.** The zone above answers until the first check ends, as it did before the order. It also does past 1,000 awaited zones, since each arrival has all their claims worked out again, which for a large catalog would take quadratic time. That bound comes from reading, and was not measured. `soDoThoseOfMoreThanAThousand` is expected to fail, as `many-first-copies-fail`.

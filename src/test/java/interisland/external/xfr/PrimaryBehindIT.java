@@ -28,7 +28,7 @@ class PrimaryBehindIT {
       Shell.Result older = earth(lab, "primary", "add", FARM, primary.address(), "--key=lab.");
       assertThat(older.status()).isOne();
       assertThat(older.out()).contains("10, is not newer than ours, 20");
-      assertThat(lab.dig("earth-1", FARM, "SOA")).contains("REFUSED");
+      assertThat(lab.dig("earth-1", FARM, "SOA")).contains("SERVFAIL", "pending ticket=");
       assertThat(earth(lab, "rewind", FARM).ok()).contains(FARM);
       awaitSerial(lab, "earth-1", 10);
       awaitSerial(lab, "tharsis-1", 10);
@@ -38,7 +38,7 @@ class PrimaryBehindIT {
       publish(primary, 9, 2, "a");
       earth(lab, "primary", "add", CATALOG, primary.address(), "--key=lab.", "--catalog").ok();
       eventually(() -> assertThat(earth(lab, "status").alarmed()).contains("primary-behind"));
-      assertThat(lab.dig("earth-1", FARM, "SOA")).contains("REFUSED");
+      assertThat(lab.dig("earth-1", FARM, "SOA")).contains("SERVFAIL", "pending ticket=");
       publish(primary, 11, 2, "a");
       awaitSerial(lab, "earth-1", 11);
 
