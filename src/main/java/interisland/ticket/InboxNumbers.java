@@ -112,6 +112,9 @@ final class InboxNumbers {
     } else if (restore != 0 && after > newest.lastSeq()) {
       // Once this restore's answers have been read, such a seq may be from any earlier history.
       requireWithin(open || newest.run.restore != restore ? newest : Numbered.NOTHING, after);
+    } else if (!open && after > Math.max(newest.lastSeq(), highestForgotten)) {
+      // The island's disks went back, to a moment that is not known.
+      requireWithin(Numbered.NOTHING, after);
     }
     long from =
         numbered.stream()
@@ -160,7 +163,7 @@ final class InboxNumbers {
     if (after > known.lastSeq()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the island was restored, and numbers above %1$d now stand for other answers: read on with after=%1$d"
+          "the island was restored, or went back in time, and numbers above %1$d now stand for other answers: read on with after=%1$d"
               .formatted(known.lastSeq()),
           Map.of("after", known.lastSeq(), "epoch", known.run.restore));
     }

@@ -313,6 +313,26 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void aReaderThatIsPastTheEndAfterARollbackIsSentToTheStart() {
+    answer(4);
+    assertThat(read(4)).isEmpty();
+    assertSentBack(() -> read(6), 0, 0);
+    assertSentBack(() -> read(6, 0), 0, 0);
+  }
+
+  @Test
+  @KnownBug("rollback-overtakes-a-reader")
+  void soIsOneThatTheNewAnswersHaveOvertaken(@TempDir Path folder) {
+    answer(1);
+    Runnable rollBack = mars.replica.copyMemory(folder);
+    answer(2);
+    assertThat(read(0)).hasSize(3);
+    rollBack.run();
+    answer(4);
+    assertThat(catchThrowable(() -> read(3, 0))).as("rollback-overtakes-a-reader").isNotNull();
+  }
+
+  @Test
   void aSecondReaderIsKnownByItsEpoch() {
     answer(2);
     restore(2);

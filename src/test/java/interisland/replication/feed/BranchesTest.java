@@ -8,12 +8,15 @@ import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.Partials;
+import interisland.replication.partial.ask.Arrival;
+import interisland.replication.partial.ask.PartialListener;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Draft;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -406,6 +409,78 @@ class BranchesTest {
 
     assertThat(status(ceres)).isEqualTo(Status.MISS);
     assertThat(ceres.alarms()).singleElement().asString().startsWith("older-serial");
+  }
+
+  /** Ceres gets three changes, and this takes Earth back to before them. */
+  private Runnable changesToBeLost() {
+    hold(true);
+    Runnable rollBack = earth.copyDisk(folder);
+    for (int i = 0; i < 3; i++) {
+      earth.edit(ZONE);
+    }
+    sea.awaitEqual(ZONE, earth, hub, ceres);
+    return rollBack;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForkedParentDoesNotDenyTheNamesThatWereMergedIntoIt(boolean childWasKnown) {
+    String child = "lab." + ZONE;
+    Name merged = Name.of("host1." + child);
+    if (childWasKnown) {
+      earth.add(child, 3);
+    }
+    Runnable rollBack = changesToBeLost();
+    unheard(
+        () -> {
+          rollBack.run();
+          if (!childWasKnown) {
+            earth.add(child, 3);
+            sea.run(1000);
+          }
+          earth.change(ZONE, List.of(), merged + " 60 IN A 10.0.0.7");
+          earth.replica.entry(() -> earth.remove(Name.of(child)));
+        });
+
+    for (Island island : List.of(hub, ceres)) {
+      assertThat(status(island)).isEqualTo(Status.OK);
+      assertThat(Lookup.answer(island.zones(), merged, Type.A, sea.now()).status())
+          .isEqualTo(Status.MISS);
+      island.order(new FeedCommand.Adopt("earth"));
+      sea.run(70_000);
+      assertThat(island.zone(child)).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aForkedReplicaIsConfirmedByNoReplyUntilItIsAdopted(boolean changed, boolean noticed) {
+    List<Arrival> arrivals = new ArrayList<>();
+    partials.listen(
+        new PartialListener() {
+          @Override
+          public void arrived(Name name, Arrival arrival) {
+            arrivals.add(arrival);
+          }
+
+          @Override
+          public void zoneChanged(Name apex) {}
+        });
+    Runnable rollBack = changesToBeLost();
+    rollBack.run();
+    if (changed) {
+      earth.change(ZONE, List.of(), "new." + ZONE + " 60 IN A 10.0.0.7");
+    }
+    sea.run(noticed ? 260_000 : 0);
+    ceres.replica.entry(() -> partials.want(Name.of("new." + ZONE), Type.A, true));
+    sea.run(260_000);
+    assertThat(arrivals).doesNotContain(Arrival.REPLY);
+
+    for (Island island : List.of(hub, ceres)) {
+      island.order(new FeedCommand.Adopt("earth"));
+      sea.run(70_000);
+    }
+    assertThat(arrivals).contains(Arrival.REPLY);
   }
 
   private void hold(boolean whole) {

@@ -68,6 +68,15 @@ public final class Ancestry {
     return feed != null && Branches.isForgotten(feed, apex);
   }
 
+  /** Whether the version that is shown is known to be on one branch with this change. */
+  public boolean isShownOnBranchOf(String origin, Name apex, Stamp change) {
+    Feed feed = registry.get().feeds.get(origin);
+    return feed == null
+        || (!Branches.hasParted(feed, apex)
+            && (change.isStart()
+                || Branches.isOneBranch(feed, feed.lineage(apex).changed(), change)));
+  }
+
   /** Notes that a partial replica shows this version. */
   public void show(String origin, Name apex, Lineage version) {
     registry.get().lineages.put(origin, apex, version);

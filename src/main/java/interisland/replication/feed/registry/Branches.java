@@ -228,6 +228,13 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
     return !feed.forks.hasNumber(leaving.id()) && feed.lineage(leaving.apex()).changed().isStart();
   }
 
+  /** Whether a replica is known to be of another branch, so that its sequence says nothing. */
+  public static boolean hasParted(Feed feed, Name apex) {
+    Listing listing = feed.catalog.get(apex);
+    return isForgotten(feed, apex)
+        || (listing != null && (feed.forks.hasNumber(listing.id()) || feed.forks.hasApex(apex)));
+  }
+
   public static boolean isForgotten(Feed feed, Name apex) {
     return feed.timeline.judge(feed.lineage(apex).changed()) == Timeline.Verdict.FORGOTTEN;
   }

@@ -123,12 +123,17 @@ public record Remnants(Context context, Replicas replicas) {
             || feed.seams.zones().stream().anyMatch(apex -> !seamsAhead(feed, apex).isEmpty()));
   }
 
-  /** The seams that a zone's replica has yet to reach. */
+  /** The seams that a zone's replica has yet to reach. On another branch it may lack any. */
   private List<Seam> seamsAhead(Feed feed, Name apex) {
     Zone zone = feed.own ? null : replica(feed, apex);
     return zone == null || zone.soa() == null
         ? List.of()
-        : feed.seams.of(apex).stream().filter(seam -> seam.isAfter(zone.head())).toList();
+        : feed.seams.of(apex).stream()
+            .filter(
+                seam ->
+                    seam.isAfter(zone.head())
+                        || (Branches.hasParted(feed, apex) && seam.epoch() == zone.head().epoch()))
+            .toList();
   }
 
   /** Notes which replicas are behind a seam at their own apex, and says whether that changed. */
@@ -233,7 +238,7 @@ public record Remnants(Context context, Replicas replicas) {
     if (zone == null) {
       return false;
     }
-    boolean older = zone.head().sequence() < sequence;
+    boolean older = zone.head().sequence() < sequence || Branches.hasParted(feed, listing.apex());
     return zone.whole()
         ? older || feed.held(listing.id()) == null
         : older && zone.size() > 0 && listing.shape().whole();

@@ -5,24 +5,30 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.feed.wire.Stamp;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
 import interisland.replication.partial.wire.ReplySection.Seal;
+import interisland.replication.partial.wire.ZoneLists;
 import interisland.replication.partial.wire.ZoneQueues;
 import interisland.zone.Zone;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes replies for a zone that is held whole. Its names need no subscription, so a reply only
  * confirms, and counts once the whole replica has reached it. It is for the state loop.
  */
-record EarlyReplies(StateContext replica, Holdings holdings, PartialListener listener) {
+record EarlyReplies(
+    StateContext replica, Holdings holdings, ZoneLists lists, PartialListener listener) {
   private static final int AT_ONCE = 500;
 
   /** After this, a reply that a whole replica never caught up with is asked for again. */
   private static final long LIMIT_MS = 30 * Holdings.DAY_MS;
 
-  private record Early(Name apex, long epoch, long sequence, Name name, long arrivedAt) {}
+  private record Early(
+      Name apex, long epoch, long sequence, @Nullable Stamp changed, Name name, long arrivedAt) {}
 
   void passOver(Origin origin, ReplySection section, Seal seal) {
     for (Item item : section.items()) {
@@ -31,7 +37,7 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
         origin.forget(section.apex(), item.name());
       }
       if (item.asked()) {
-        confirm(origin, section.apex(), seal.epoch(), seal.sequence(), item.name());
+        confirm(origin, section.apex(), seal.epoch(), seal.sequence(), seal.changed(), item.name());
       } else {
         origin.voidLateReplies(item.name());
       }
@@ -40,7 +46,10 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
 
   /** Notes a whole zone's seal, since the late replies that follow it name no version. */
   void sealed(Origin origin, Name apex, Seal seal) {
-    byte[] version = new ByteWriter().varint(seal.epoch()).varint(seal.sequence()).toBytes();
+    byte[] version =
+        seal.changed()
+            .write(new ByteWriter().varint(seal.epoch()).varint(seal.sequence()))
+            .toBytes();
     replica.store().put(origin.lastSealKey(apex), version);
   }
 
@@ -52,13 +61,20 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
     byte[] version = replica.store().get(origin.lastSealKey(apex));
     if (version != null) {
       ByteReader in = new ByteReader(version);
-      confirm(origin, apex, in.varint(), in.varint(), name);
+      confirm(
+          origin,
+          apex,
+          in.varint(),
+          in.varint(),
+          in.remaining() > 0 ? Stamp.read(in) : Stamp.START,
+          name);
     }
     return version != null;
   }
 
-  private void confirm(Origin origin, Name apex, long epoch, long sequence, Name name) {
-    Early early = new Early(apex, epoch, sequence, name, replica.elapsed());
+  private void confirm(
+      Origin origin, Name apex, long epoch, long sequence, Stamp changed, Name name) {
+    Early early = new Early(apex, epoch, sequence, changed, name, replica.elapsed());
     if (!isAhead(origin, early)) {
       settle(origin, early);
     } else {
@@ -112,6 +128,12 @@ record EarlyReplies(StateContext replica, Holdings holdings, PartialListener lis
 
   private boolean isReached(Early early) {
     Zone zone = replica.zones().snapshot().get(early.apex);
-    return zone != null && !ReplySection.isLater(early.epoch, early.sequence, zone.head());
+    return zone != null
+        && !ReplySection.isLater(early.epoch, early.sequence, zone.head())
+        && (early.epoch != zone.head().epoch()
+            || lists.isShownOnBranchOf(
+                zone.info().origin(),
+                early.apex,
+                Objects.requireNonNullElse(early.changed, Stamp.START)));
   }
 }

@@ -87,7 +87,7 @@ final class ReplyReader {
     this.drafts = drafts;
     this.recovery = recovery;
     this.leftovers = leftovers;
-    early = new EarlyReplies(replica, holdings, listener);
+    early = new EarlyReplies(replica, holdings, lists, listener);
     late = new LateReader(replica, lists, holdings, drafts, repairs, recovery, early, listener);
     this.listener = listener;
   }

@@ -124,6 +124,11 @@ public interface ZoneLists {
     return false;
   }
 
+  /** See {@link Ancestry#isShownOnBranchOf}. */
+  default boolean isShownOnBranchOf(String origin, Name apex, Stamp change) {
+    return true;
+  }
+
   /** See {@link Ancestry#show}. */
   default void show(String origin, Name apex, Lineage version) {}
 
@@ -155,6 +160,11 @@ public interface ZoneLists {
       @Override
       public boolean isShownForgotten(String origin, Name apex) {
         return feeds.ancestry().isShownForgotten(origin, apex);
+      }
+
+      @Override
+      public boolean isShownOnBranchOf(String origin, Name apex, Stamp change) {
+        return feeds.ancestry().isShownOnBranchOf(origin, apex, change);
       }
 
       @Override

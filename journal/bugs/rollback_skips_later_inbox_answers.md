@@ -1,0 +1,15 @@
+# After a rollback, an inbox's reader missed new answers
+
+**Mended in part.** Script: `rollback_skips_later_inbox_answers`. It has no id. Found by the independent check of the core at b7f7baa8.
+
+**How it showed.** An island's disks went back. Three new answers took the numbers of lost ones, and the reader, which was past them, got empty pages.
+
+**Cause.** A place past the inbox's end was refused only after a restore.
+
+**Fix.** A place that no inbox of the island can have given out gets the 409. The island does not know how far it went back, so it sends the reader to the start.
+
+**Test.** `AnsweredTicketsTest.aReaderThatIsPastTheEndAfterARollbackIsSentToTheStart`, seen to fail without the fix.
+
+**Cost.** That reader gets its earlier answers again.
+
+**What is left.** If the new answers pass the reader's place before its next call, nothing marks that place as old: `rollback-overtakes-a-reader`. A reader sends only a number and an epoch, and a rollback changes neither. The restore that the alarm asks for could send every reader to the start. That has not been tried.
