@@ -134,6 +134,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** The peers' objections to a folder that was vouched for. Null once the node has a leader. */
   private @Nullable Objections objections;
 
+  private @Nullable FirstStart firstStart;
   private boolean closed;
   private boolean checkpointFails;
 
@@ -222,13 +223,17 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     return applier;
   }
 
-  /** Any thread may call this and the next seven. */
+  /** Any thread may call this and the next eight. */
   Condition condition() {
     return condition;
   }
 
   boolean diskNearlyFull() {
     return standing.diskNearlyFull();
+  }
+
+  long agreements() {
+    return comparer.agreements();
   }
 
   Dissent dissent() {
@@ -395,6 +400,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   @Override
+  public boolean isReturning() {
+    return applier.isReturning();
+  }
+
+  @Override
   public boolean hasRoom(Member member) {
     return standing.hasRoom(member);
   }
@@ -402,6 +412,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   @Override
   public boolean mayCountFor(Member peer) {
     return objections == null || objections.allow(peer, environment.raft().nanos());
+  }
+
+  @Override
+  public boolean mayElect() {
+    return requireNonNull(firstStart).isOver();
   }
 
   @Override
@@ -417,10 +432,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       if (leader != null) {
         metLeader = true;
         LOG.info("{} leads in term {}", leader.name(), term);
-        if (objections != null) {
-          objections = null;
-          environment.raft().execute(() -> guarded(this::endVouching));
-        }
+        objections = null;
+        LogStore accepted = log;
+        environment.raft().execute(() -> guarded(() -> endWaits(accepted)));
         environment.state().execute(proposer::resend);
         floors.ask(driver);
         applier.onReturn(Return::askAgain);
@@ -429,9 +443,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  private void endVouching() {
-    if (log != null && objections == null) {
-      log.setVouched(false);
+  /** A folder that has had a leader is like any other. */
+  private void endWaits(@Nullable LogStore accepted) {
+    if (log != null && log.equals(accepted)) {
+      requireNonNull(firstStart).end();
+      if (log.isVouched()) {
+        log.setVouched(false);
+      }
     }
   }
 
@@ -494,7 +512,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void reapply() {
-    var _ = checkpoints.pinAtLeast(0).thenAccept(applier::reapply);
+    Runnable first = dissent.coversZones() ? this::giveUpViews : () -> {};
+    var _ = checkpoints.pinAtLeast(0).thenAccept(pin -> applier.reapply(pin, first));
+  }
+
+  /** On the state loop. The fence keeps the views that it has, and takes none a second time. */
+  private void giveUpViews() {
+    wrongThrough = Math.max(wrongThrough, applier.applied());
+    environment.raft().execute(this::withhold);
   }
 
   /**
@@ -610,6 +635,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       objections.look(environment.raft().nanos());
     }
     if (raft != null) {
+      requireNonNull(firstStart).tick();
       floors.ask(raft);
       if (applier.isReturning()) {
         // Until it has caught up it does none of a leader's work, such as running the link.
@@ -691,13 +717,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     if (raft == null || !leads()) {
       return;
     }
-    if (raft.voters().size() == 1) {
-      comparer.leftAlone();
-    } else {
-      Operation.Compare slice = comparer.due(applier.applied(), raft.last());
-      if (slice != null) {
-        raft.append(slice.encode());
-      }
+    Operation.Compare slice =
+        raft.voters().size() == 1
+            ? comparer.leftAlone()
+            : comparer.due(applier.applied(), raft.last());
+    if (slice != null) {
+      raft.append(slice.encode());
     }
   }
 
@@ -735,6 +760,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
     objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
+    firstStart = new FirstStart(self, environment, peers, opened);
     startRaft();
   }
 
@@ -751,6 +777,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     leadsFrom = Long.MAX_VALUE;
     leader = null;
     objections = null;
+    NodeAlarm.FIRST_START.clear(alarms, self);
     if (raft != null) {
       raft.stop();
       raft = null;

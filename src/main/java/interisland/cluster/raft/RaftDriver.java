@@ -54,11 +54,17 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
     long applied();
 
+    /** Whether the node has started, and has yet to catch up. */
+    boolean isReturning();
+
     /** Whether a member's disk has room for it to lead. */
     boolean hasRoom(Member member);
 
     /** Whether this node's vote and log may count yet, in a peer's election or in its own. */
     boolean mayCountFor(Member peer);
+
+    /** Whether this node may help to elect a leader. If not, it may still follow one. */
+    boolean mayElect();
 
     /** The commit position, the leader or the voters may have changed. */
     void stepped();
@@ -161,7 +167,11 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
                 .build();
     state = node.state();
     elections =
-        new Elections(node, clock, (delayMs, task) -> loop.schedule(delayMs, () -> step(task)));
+        new Elections(
+            node,
+            clock,
+            (delayMs, task) -> loop.schedule(delayMs, () -> step(task)),
+            owner::isReturning);
   }
 
   public void start() {
@@ -254,6 +264,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
       stop();
       owner.forgot();
     } else if ((isPreVote(message) || owner.mayCountFor(sender))
+        && (message instanceof AppendEntriesRequest || owner.mayElect())
         && elections.admits(sender, message)) {
       node.handle(
           message instanceof AppendEntriesFailureResponse refusal
@@ -323,7 +334,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (RaftModels.isPhantom(target) || saysNothingNew(target, message)) {
+    if (RaftModels.isPhantom(target)
+        || elections.withholds(message)
+        || saysNothingNew(target, message)) {
       return;
     }
     elections.sent(RaftModels.member(target), message);
@@ -380,13 +393,23 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
           clock.realMillis(elections.untilBeat()) + random.nextLong(BEAT_JITTER_MS),
           () -> {
             countBackoff();
-            step(task);
+            step(() -> beat(task));
             tellUnheard();
           });
       return;
     }
     long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
     loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
+  }
+
+  /** MicroRaft's own task has a leader step down as soon as a majority is silent. */
+  private void beat(Runnable task) {
+    if (elections.outlastsStall()) {
+      node.broadcastAppendEntriesRequest();
+      schedule(task, 0, TimeUnit.SECONDS);
+    } else {
+      task.run();
+    }
   }
 
   /** Appends that go unanswered are timed by the heartbeat, as a timer would cost two wake-ups. */

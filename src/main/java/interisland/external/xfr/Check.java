@@ -17,11 +17,13 @@ import interisland.external.xfr.TransferReader.FirstDeltas;
 import interisland.external.xfr.TransferReader.LargeDelta;
 import interisland.external.xfr.TransferReader.NothingNewer;
 import interisland.external.xfr.TransferReader.Result;
+import interisland.external.xfr.TransferReader.Undone;
 import interisland.external.xfr.TransferReader.Whole;
 import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -32,8 +34,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,6 +102,9 @@ final class Check {
   /** Whether the primary's serials may stand for other records than ours do. */
   boolean doubted;
 
+  /** The one of two addresses that gave this check no SOA. */
+  @Nullable Server unheard;
+
   /** The addresses that have what this check is to take. */
   private Server primary;
 
@@ -153,8 +160,7 @@ final class Check {
                 return takeWhole();
               });
     }
-    return offers
-        .ask(source, shift.toTheirs(held))
+    return ask(source, shift.toTheirs(held))
         .thenComposeAsync(
             offer -> {
               primary = offer.from();
@@ -238,7 +244,7 @@ final class Check {
 
   /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
   private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
-    return changesAfter(requireNonNull(ours.soa()), goal)
+    return changesAfter(requireNonNull(ours.soa()), reader -> reader.towards(goal))
         .thenComposeAsync(
             result ->
                 switch (result) {
@@ -325,11 +331,11 @@ final class Check {
 
   /** Takes as many IXFRs as the heap makes necessary. */
   private CompletableFuture<Boolean> takeSteps(Rr held) {
-    return changesAfter(held, null)
+    return changesAfter(held, UnaryOperator.identity())
         .thenComposeAsync(
             result ->
                 switch (result) {
-                  case NothingNewer _ ->
+                  case NothingNewer _, Undone _ ->
                       throw DnsClient.unsound("its IXFR has nothing newer, though its SOA has");
                   case Whole whole -> adopt(whole.zone(), false);
                   case Deltas all -> advance(Serials.of(held), all.deltas(), true);
@@ -343,8 +349,56 @@ final class Check {
     return copy()
         .thenComposeAsync(
             theirs ->
-                catchUp(theirs, true, true)
+                beginAsHandedOver(theirs, true)
+                    .thenComposeAsync(_ -> catchUp(theirs, true, true), replica.loop())
                     .thenComposeAsync(_ -> adopt(theirs, false), replica.loop()),
+            replica.loop());
+  }
+
+  /**
+   * Begins a zone that has moved here with the version that its deed names, so that its subscribers
+   * skip no serial. That version is worked out from the copy and the primary's IXFR. The copy comes
+   * first only if that IXFR does not lead back there, or fails twice though the primary replies in
+   * between.
+   */
+  private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
+    // A restored island may have shown later serials, in the life that it lost.
+    OptionalInt last =
+        source.catalog() || upstream.suffixes.wasRestored()
+            ? OptionalInt.empty()
+            : upstream.zones.handedOverAt(apex);
+    if (last.isEmpty() || !Serials.isNewer(serial(theirs), last.getAsInt())) {
+      return completedFuture(false);
+    }
+    Rr from = Serials.with(requireNonNull(theirs.soa()), last.getAsInt());
+    return changesAfter(from, reader -> reader.backFrom(theirs))
+        .thenComposeAsync(
+            result ->
+                result instanceof Undone undone
+                    ? beginUnconfirmed(undone.version().before(theirs))
+                    : completedFuture(false),
+            replica.background())
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (forbidsCopy(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return firstTry
+                  ? ask(source, from)
+                      .thenComposeAsync(_ -> beginAsHandedOver(theirs, false), replica.loop())
+                  : completedFuture(false);
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Boolean> beginUnconfirmed(Zone earlier) {
+    Iterator<byte[]> parts = CopyCodec.encodeQuickly(earlier);
+    return completedFuture(earlier)
+        .thenComposeAsync(
+            _ ->
+                upstream.zones.objection(earlier) == null
+                    ? install(parts, 0)
+                    : completedFuture(false),
             replica.loop());
   }
 
@@ -353,11 +407,41 @@ final class Check {
     return copyFrom(primary, source);
   }
 
-  /** Orders a primary's addresses for a first copy, which needs no reply to a query. */
+  private CompletableFuture<Offers.Offer> ask(Source zone, @Nullable Rr held) {
+    return zone.catalog()
+        ? upstream.catalogs.read(zone, () -> offerOf(zone, held), Offers.Offer::serial)
+        : offerOf(zone, held);
+  }
+
+  /** After a restore, either of two addresses may lag behind what was shown, so both must reply. */
+  private CompletableFuture<Offers.Offer> offerOf(Source zone, @Nullable Rr held) {
+    Name restored = zone.primary().second() == null ? null : upstream.unconfirmedSinceRestore(zone);
+    return (restored == null ? offers.ask(zone, held) : offers.askBoth(zone, held))
+        .thenApply(
+            offer -> {
+              if (restored != null && offer.unheard() != null) {
+                throw new CompletionException(
+                    new IOException(
+                        "%s gives no serial, and the other address may lag behind what was served before the restore. Bring that address back, or go on without it by `interisland rewind %s`"
+                            .formatted(offer.unheard(), restored)));
+              }
+              if (zone.equals(source)) {
+                unheard = offer.unheard();
+              }
+              return offer;
+            });
+  }
+
+  /** Chooses the addresses for a first copy. Only after a restore does that need their SOAs. */
   private CompletableFuture<Server> newestFirst(Source zone) {
-    return zone.primary().second() == null
-        ? completedFuture(zone.primary())
-        : offers.ask(zone, null).thenApply(Offers.Offer::from).exceptionally(_ -> zone.primary());
+    if (zone.primary().second() == null) {
+      return completedFuture(zone.primary());
+    }
+    CompletableFuture<Server> newest = ask(zone, null).thenApply(Offers.Offer::from);
+    return upstream.unconfirmedSinceRestore(zone) != null
+        ? newest
+        : newest.exceptionallyCompose(
+            failure -> isOurs(failure) ? newest : completedFuture(zone.primary()));
   }
 
   private CompletableFuture<Zone> copyOf(Source zone) {
@@ -365,6 +449,12 @@ final class Check {
   }
 
   private CompletableFuture<Zone> copyFrom(Server addresses, Source zone) {
+    return zone.catalog()
+        ? upstream.catalogs.read(zone, () -> transfer(addresses, zone), Check::serial)
+        : transfer(addresses, zone);
+  }
+
+  private CompletableFuture<Zone> transfer(Server addresses, Source zone) {
     Message query = client.newQuery(zone.apex(), Type.AXFR);
     return failover
         .ask(addresses, address -> read(address, query, reader(zone, OptionalInt.empty())))
@@ -372,14 +462,14 @@ final class Check {
   }
 
   /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */
-  private CompletableFuture<Result> changesAfter(Rr held, @Nullable Goal goal) {
+  private CompletableFuture<Result> changesAfter(Rr held, UnaryOperator<TransferReader> aim) {
     Message query = SoaQueries.ixfr(client, shift.toTheirs(held));
     AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
     return failover
         .ask(
             primary,
             address -> {
-              var reader = reader(source, OptionalInt.of(Serials.of(held))).towards(goal);
+              var reader = aim.apply(reader(source, OptionalInt.of(Serials.of(held))));
               return read(address, query, reader)
                   .whenComplete(
                       (_, failure) -> {
@@ -430,7 +520,7 @@ final class Check {
             || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
       return inBackground(() -> CopyCodec.encodeQuickly(theirs))
-          .thenComposeAsync(this::install, replica.loop());
+          .thenComposeAsync(parts -> install(parts, beganAt), replica.loop());
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
@@ -453,20 +543,21 @@ final class Check {
             replica.loop());
   }
 
-  private CompletableFuture<Boolean> install(Iterator<byte[]> parts) {
+  private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {
     return CommandSeries.propose(
             replica,
             parts,
             (index, part, last) ->
                 index == 0 && last
-                    ? new UpstreamCommand.Install(source, List.of(part), beganAt)
+                    ? new UpstreamCommand.Install(source, List.of(part), confirmedAt)
                     : new UpstreamCommand.CopyPart(source, beganAt, index, part, last))
         .thenComposeAsync(
-            count -> count == 1 ? completedFuture(false) : installParts(count), replica.loop());
+            count -> count == 1 ? completedFuture(false) : installParts(count, confirmedAt),
+            replica.loop());
   }
 
-  private CompletableFuture<Boolean> installParts(int count) {
-    var command = new UpstreamCommand.InstallParts(source, beganAt, count, beganAt);
+  private CompletableFuture<Boolean> installParts(int count, long confirmedAt) {
+    var command = new UpstreamCommand.InstallParts(source, beganAt, count, confirmedAt);
     return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
   }
 
@@ -521,6 +612,9 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> enrol(Rr soa, SortedMap<Name, Source> members) {
+    if (upstream.catalogs.isOutdated(apex, Serials.of(soa))) {
+      throw FollowedZones.overtaken();
+    }
     Enrolment enrolment = new Enrolment(upstream, source);
     List<UpstreamCommand> commands =
         enrolment.commands(soa, new TreeMap<>(members), beganAt, rounds.isTaken());
@@ -529,7 +623,7 @@ final class Check {
     }
     if (!rounds.isTaken()) {
       SecondLook look =
-          new SecondLook(replica, upstream, offers, this::copyOf, source, enrolment.leaving);
+          new SecondLook(replica, upstream, this::ask, this::copyOf, source, enrolment.leaving);
       return rounds
           .afterChecksOf(enrolment.possibleHeirs)
           .thenCompose(_ -> look.requireStillGone(soa))

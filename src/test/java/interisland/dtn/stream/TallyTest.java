@@ -14,8 +14,11 @@ import interisland.node.config.Scenario.Noise;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An island goes back in time, and has used its fragment numbers again before anyone can tell. */
 class TallyTest {
@@ -76,13 +79,7 @@ class TallyTest {
     PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
     sender.on(Channel.REPLY).written = null;
     goBackTo(Cbor.encode(sender));
-    b.transport().flush();
-    var store = b.gateways.getFirst().store;
-    byte[] key = Keyspace.POST.key(3).text("a").toBytes();
-    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
-    receiver.on(Channel.REPLY).taken = null;
-    store.put(key, Cbor.encode(receiver));
-    b.transport().reload();
+    changeReceiver(receiver -> receiver.on(Channel.REPLY).taken = null);
 
     forgetOneAndSendAnother();
     space.run(2 * MINUTE);
@@ -90,7 +87,6 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("rollback-before-first-comparison")
   void andIfTheyBeganApart() {
     PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
     sender.on(Channel.REPLY).written = null;
@@ -98,7 +94,7 @@ class TallyTest {
 
     forgetOneAndSendAnother();
     space.run(2 * MINUTE);
-    assertThat(a.restarts("b")).as("rollback-before-first-comparison").isOne();
+    assertRestarted();
   }
 
   @Test
@@ -112,16 +108,70 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("joined-message-is-read")
   void norIfTheFragmentThatDiffersIsLostToo() {
     sendHalfAndGoBack();
     sendWithout(2, 1);
     space.run(2 * MINUTE);
 
     assertRestarted();
+    assertThat(read).allMatch(message -> message[0] == message[message.length - 1]);
+  }
+
+  /** No fragment arrives twice, so only the messages' checks can tell. */
+  @ParameterizedTest
+  @CsvSource({"2000, 2, 2000", "10, 2, 2000", "3000, 2, 2000"})
+  void norIsAnyOtherMixtureOfTheBranches(int firstSize, long lost, int secondSize) {
+    byte[] before = snapshot();
+    sendWithout(1, lost, firstSize);
+    goBackTo(before);
+    sendWithout(2, 1, secondSize);
+    space.run(2 * MINUTE);
+
+    assertThat(read).noneMatch(message -> message[message.length - 1] == 2);
+    assertRestarted();
+  }
+
+  @Test
+  void aMessageIsNotReadAfterOneOfTheOtherBranch() {
+    forgetOneAndSendAnother();
+    send(a, 3, 10);
+    space.run(2 * MINUTE);
+
+    assertThat(read).noneMatch(message -> message[0] == 3);
+    assertRestarted();
+  }
+
+  @Test
+  @KnownBug("joined-before-first-acknowledgement")
+  void norIsOneJoinedThatWasWrittenBeforeTheReceiversVersionWasKnown() {
+    PeerStreams unaware = Cbor.decode(snapshot(), PeerStreams.class);
+    unaware.tallies = false;
+    goBackTo(Cbor.encode(unaware));
+    sendWithout(1, 2, 2000);
+    goBackTo(Cbor.encode(unaware));
+    sendWithout(2, 1, 2000);
+    space.run(2 * MINUTE);
+
+    assertRestarted();
     assertThat(read)
-        .as("joined-message-is-read")
+        .as("joined-before-first-acknowledgement")
         .allMatch(message -> message[0] == message[message.length - 1]);
+  }
+
+  @Test
+  void anIdleIslandThatIsUpgradedAfterTheOtherChecksItsFirstMessage() {
+    PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
+    old.on(Channel.REPLY).written = null;
+    old.on(Channel.REPLY).taken = null;
+    old.tallies = false;
+    old.sentTallies = false;
+    changeReceiver(receiver -> receiver.tallies = false);
+    goBackTo(Cbor.encode(old));
+    space.run(2 * MINUTE);
+
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertRestarted();
   }
 
   @Test
@@ -139,15 +189,29 @@ class TallyTest {
     assertRestarted();
   }
 
+  private void changeReceiver(Consumer<PeerStreams> change) {
+    b.transport().flush();
+    var store = b.gateways.getFirst().store;
+    byte[] key = Keyspace.POST.key(3).text("a").toBytes();
+    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
+    change.accept(receiver);
+    store.put(key, Cbor.encode(receiver));
+    b.transport().reload();
+  }
+
   private void sendHalfAndGoBack() {
     byte[] before = snapshot();
     sendWithout(1, 2);
     goBackTo(before);
   }
 
-  /** Sends a message of two fragments, one of which never leaves. */
+  /** Sends a message of several fragments, one of which never leaves. */
   private void sendWithout(int fill, long fragment) {
-    a.transport().send("b", Channel.REPLY, filled(fill, 2 * StreamState.PIECE_BYTES));
+    sendWithout(fill, fragment, 2 * StreamState.PIECE_BYTES);
+  }
+
+  private void sendWithout(int fill, long fragment, int size) {
+    a.transport().send("b", Channel.REPLY, filled(fill, size));
     a.gateways.getFirst().store.delete(StreamTable.outboxKey("b", Channel.REPLY, fragment));
     space.run(SECOND);
   }
