@@ -15,6 +15,7 @@ import interisland.external.xfr.UpstreamCommand.Advance;
 import interisland.external.xfr.UpstreamCommand.Install;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.PrimarySerials;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class FollowedZones {
 
   private final StateContext replica;
   private final Ledger ledger;
+  private final FollowedPlaces places;
   private final OwnSerials serials;
   private final PrimarySerials primaries;
   private final LastUpdates lastUpdates;
@@ -67,6 +70,7 @@ final class FollowedZones {
   FollowedZones(
       StateContext replica,
       Ledger ledger,
+      FollowedPlaces places,
       Consumer<Name> infoChanged,
       ByteWriter uncheckedPrefix,
       ByteWriter rewoundPrefix,
@@ -76,6 +80,7 @@ final class FollowedZones {
     this.copies = copies;
     this.replica = replica;
     this.ledger = ledger;
+    this.places = places;
     this.infoChanged = infoChanged;
     serials = new OwnSerials(replica, ledger);
     primaries = new PrimarySerials(replica, ledger);
@@ -212,7 +217,17 @@ final class FollowedZones {
     if (!Serials.isAtLeast(serial, last)) {
       return RefreshFailure.older(serial, last);
     }
-    return serials.differs(copy) ? RefreshFailure.DIFFERENT : null;
+    Predicate<byte[]> promise = serial == last ? places.promise(apex) : null;
+    boolean differs =
+        serials.differs(copy) || (promise != null && !promise.test(Ledger.Copy.of(copy).digest()));
+    return differs ? RefreshFailure.DIFFERENT : null;
+  }
+
+  /** The serial at which a deed handed over an awaited zone, unless an order lets it be skipped. */
+  OptionalInt handedOverAt(Name apex) {
+    return places.promise(apex) == null || get(apex) != null || maySkip(apex)
+        ? OptionalInt.empty()
+        : serials.lastSerial(apex);
   }
 
   void hadFollowed(Name apex, int serial) {
@@ -273,7 +288,10 @@ final class FollowedZones {
     install(install.source(), Ledger.Copy.of(builder.finish()), install.confirmedAt());
   }
 
-  /** Takes a zone's first copy, or one that is rewound. */
+  /**
+   * Takes a zone's first copy, or one that is rewound. One from before the primary's serial was
+   * confirmed at 0.
+   */
   private void install(Source source, Ledger.Copy copy, long confirmedAt) {
     Name apex = source.apex();
     Zone old = get(apex);
@@ -284,6 +302,9 @@ final class FollowedZones {
     serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));
     ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
     settle(apex);
+    if (confirmedAt == 0) {
+      unchecked.put(apex, true);
+    }
     if (old == null) {
       lastUpdates.forget(apex);
       serials.beginFollowing(copy, info);
@@ -388,10 +409,16 @@ final class FollowedZones {
     primaries.takeAsTheyAre(apex);
   }
 
-  /** Shows a zone that a restore withheld. Returns whether there was one. */
+  /**
+   * Shows a zone that a restore withheld, or lets its first copy come. Returns whether there was
+   * one.
+   */
   boolean showUnconfirmed(Name apex) {
     Zone zone = get(apex);
-    if (zone == null || !zone.info().behind()) {
+    if (zone == null) {
+      return restored.put(apex, null) != null;
+    }
+    if (!zone.info().behind()) {
       return false;
     }
     setInfo(apex, zone.info().withWithheld(false));
