@@ -3,6 +3,7 @@ package interisland.external.xfr;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
@@ -27,6 +28,7 @@ import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.external.xfr.UpstreamCommand.Unfollow;
 import interisland.federation.Federation;
 import interisland.origin.suffixes.OwnSuffixes;
+import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.Uploads;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -74,6 +76,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   private final MirroredTable<Name, Boolean> doubted;
 
   final OwnSuffixes suffixes;
+  private final FollowedPlaces places;
   final FollowedZones zones;
   final IgnoredMembers ignored;
   final Departures departures;
@@ -94,7 +97,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       Ledger ledger,
       Supplier<Federation> federation,
       OwnSuffixes suffixes,
+      FollowedPlaces places,
       Consumer<Name> infoChanged) {
+    this.places = places;
     this.suffixes = suffixes;
     this.replica = replica;
 
@@ -106,18 +111,20 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         new FollowedZones(
             replica,
             ledger,
+            places,
             infoChanged,
             keyspace().key(1),
             keyspace().key(5),
             keyspace().key(6),
             keyspace().key(14),
             new Uploads(replica, apex -> key(12, apex), apex -> key(Keyspace.FILED_BRIEFLY, apex)));
-    catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8));
+    catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8), keyspace().key(16));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
     ignored = new IgnoredMembers(store, keyspace().key(10));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
+    places.onReceived(this::received);
   }
 
   /**
@@ -254,7 +261,29 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   }
 
   static boolean isBehind(@Nullable RefreshFailure trouble) {
-    return trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND;
+    return trouble != null && trouble.kind().alarm == AlarmKind.PRIMARY_BEHIND;
+  }
+
+  /**
+   * The zone or catalog whose restore has left it unknown how far this source got, or null if there
+   * is none. An order to rewind that one accepts the doubt.
+   */
+  @Nullable Name unconfirmedSinceRestore(Source source) {
+    Name apex = source.apex();
+    if (source.catalog()) {
+      return isDoubted(apex) && suffixes.unreadCatalogs().contains(apex) ? apex : null;
+    }
+    Zone zone = zones.get(apex);
+    if (zones.isRewound(apex)) {
+      return null;
+    }
+    if (zone != null) {
+      return zone.info().behind() ? apex : null;
+    }
+    return suffixes.unreadCatalogs().stream()
+        .filter(source::isMemberOf)
+        .findFirst()
+        .orElse(zones.isRestored(apex) && suffixes.wasRestored() ? apex : null);
   }
 
   @Override
@@ -264,6 +293,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         requireUncatalogued(follow.source().apex());
         follow(follow.source());
       }
+      case Unfollow(Name apex, boolean drop) when isMovedMember(apex) -> disown(apex, drop);
       case Unfollow unfollow -> {
         requireUncatalogued(unfollow.apex());
         unfollow(unfollow.apex(), unfollow.drop());
@@ -289,6 +319,12 @@ public final class Upstream implements StateModule<UpstreamCommand> {
           install(install.source(), () -> zones.install(install));
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
+      case UpstreamCommand.Seen(Source catalog, int serial) -> {
+        if (!catalog.equals(sources.get(catalog.apex()))) {
+          throw FollowedZones.overtaken();
+        }
+        catalogs.see(catalog.apex(), serial);
+      }
       case Enrol enrol -> enrol(enrol);
       case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);
       case UpstreamCommand.Holding holding -> {
@@ -334,6 +370,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(source, null);
     if (!source.catalog()) {
       zones.attach(source, old);
+      if (zones.get(apex) == null && suffixes.awaitsOrder(apex)) {
+        zones.markRestored(apex); // the order repeats one that came after the backup
+      }
     }
     due.accept(source);
   }
@@ -345,6 +384,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     }
     if (!old.catalog()) {
       zones.detach(apex, drop);
+      places.release(apex);
     }
     sources.put(apex, null);
     sourceCount--;
@@ -366,21 +406,20 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!ZonePattern.anyMatches(patterns, apex) || (source.catalog() && !withCatalogs)) {
         continue;
       }
-      if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
+      if (source.catalog()
+          && !RefreshFailure.advisesRewind(troubles.of(apex))
+          && patterns.contains(new ZonePattern(apex))
+          && departures.confirm(apex)) {
+        catalogs.forget(apex);
+        rewound.add(apex);
+      } else if (RefreshFailure.awaitsRewind(troubles.of(apex))) {
         if (source.catalog()) {
-          catalogs.forget(apex);
+          catalogs.rewind(apex);
         } else if (isBehind(troubles.of(apex))) {
           zones.takeAnySerial(apex);
         } else {
           zones.allowSkipping(apex);
         }
-        due.accept(source);
-        rewound.add(apex);
-      } else if (source.catalog()
-          && patterns.contains(new ZonePattern(apex))
-          && departures.confirm(apex)) {
-        catalogs.forget(apex);
-        due.accept(source);
         rewound.add(apex);
       } else if (source.catalog()
           ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
@@ -388,10 +427,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         rewound.add(apex);
       } else if (patterns.contains(new ZonePattern(apex)) && zones.isShifted(apex)) {
         zones.takeAnySerial(apex);
-        due.accept(source);
         rewound.add(apex);
       }
     }
+    rewound.forEach(this::makeDue);
     return rewound;
   }
 
@@ -516,10 +555,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     join(heir);
     departures.count(next, 0, 1);
-    // That catalog's alarm is out of date, and so is any check of it that is under way.
-    catalogs.revise(next, catalogs.revision(next));
-    doubted.put(next, true);
-    makeDue(next);
+    readAgain(next);
   }
 
   private void confirm(Confirmed confirmed) {
@@ -552,6 +588,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (!source.catalog()) {
         zones.mendDate(failed.apex());
       }
+      if (lacksPlace(source)) {
+        places.reserve(failed.apex());
+      }
       if (isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
       }
@@ -566,13 +605,50 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
   }
 
-  private void requireUncatalogued(Name apex) {
+  /** Whether a failed check must keep the zone above from denying this one's names. */
+  boolean lacksPlace(Source source) {
+    return !source.catalog() && places.mayReserve(source.apex());
+  }
+
+  /** A member goes unasked once it has moved. An operator's own order to follow a zone stands. */
+  private void received(Name apex) {
+    if (isMovedMember(apex)) {
+      disown(apex, true);
+    }
+  }
+
+  private boolean isMovedMember(Name apex) {
+    return catalogOf(apex) != null && (suffixes.isOutdated(apex) || foreign(apex) != null);
+  }
+
+  /** Makes a member that has moved away one that its catalog lists and may not add. */
+  private void disown(Name apex, boolean drop) {
+    Source member = requireNonNull(sources.get(apex));
+    unfollow(apex, drop);
+    ignored.add(member);
+    readAgain(requireNonNull(member.member()).catalog());
+  }
+
+  /** The catalog's alarm is out of date, and so is any check of it that is under way. */
+  private void readAgain(Name catalog) {
+    catalogs.revise(catalog, catalogs.revision(catalog));
+    doubted.put(catalog, true);
+    makeDue(catalog);
+  }
+
+  /** The followed catalog that the zone is a member of. */
+  private @Nullable Name catalogOf(Name apex) {
     Source source = sources.get(apex);
     Source.Membership member = source == null ? null : source.member();
-    if (member != null && sources.get(member.catalog()) != null) {
+    return member != null && sources.get(member.catalog()) != null ? member.catalog() : null;
+  }
+
+  private void requireUncatalogued(Name apex) {
+    Name catalog = catalogOf(apex);
+    if (catalog != null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          apex + " is a member of the catalog " + member.catalog() + "; change it there");
+          apex + " is a member of the catalog " + catalog + "; change it there");
     }
   }
 
