@@ -1,5 +1,39 @@
 # Checks that were loosened
 
+## What became of them in 0.6
+
+"The check" is the independent check of the tests, which wrote none of the loosenings. "Read" means that it ran nothing for that row. Nobody else has read what it tightened.
+
+| id | check | what became of it | checked by |
+|---|---|---|---|
+| KT10 | the simulation's P5 takes a full disk's refusal before `resume` | **As strict.** The name is then a miss, and a full disk must refuse tickets. The refusal must come in 50 ms, from a gateway that can read and whose disk the run has filled. | the check; read |
+| KT10 | P5 and valid updates are excused until `resume` | **As strict.** `RESTORED_STAYS_SHUT` demands the miss and the refusal then. The reply is still timed. | the check; read |
+| KT10 | a refusal at a ceiling | **Stays.** It is the ordered behaviour, the excuse ends with `backup --supersede`, and `CeilingsTest` has the exact rule. | the check, by [the earlier reading](changed-checks-of-0.5.md) |
+| KT11 | a hub's copy while the origin is silent | **The strict form is back, and expected to fail:** `hubs-copy-over-a-fork`, in `WholeForOthersTest`. The names are now kept and the alarm comes later, but the copy still replaces them first. | the check; ran |
+| KT12 | tests repeat a `hide` before `resume` | **Partly as strict.** The runbook asks for that step. `LostHidesTest` leaves it out, and has the expected failure `hide-that-never-left`. `HIDDEN_STAYS_HOME` still repeats it, and nothing tests the folder of a gateway that stays stopped. KW18 has an expected failure again. KW25, KW27 and the holder's later cut were not looked at. | the check; read |
+| KT13 | operator's steps in `checks/mended` | **Stay.** The product refuses to go on without `resume`, `--force`, `--new`, `--supersede` or the 409. It does not ask for `epoch`, so that step is a loosening. `second-reader-at-first-readers-place` is the strict form. The two retired scripts need behaviour that is gone. | the check, by the kinds of step, and not script by script |
+| KT14 | bursts became fades | Left to the work on the links. | not checked here |
+| KT15 | 458 s through an agent | The same. | not checked here |
+| KT16 | the record's R4 | **As strict.** A serial must pass all that were shown, and lie over 100 million above the start of its life, which is the ceiling's rule. | the check; read |
+| KT16 | a ticket that is pending again | **Stays.** Only an answer between the backup and the restore is excused. The README lists that outcome. | the check; read |
+| KT17 | one more request for each held name, and the switch as a closed way | **Stay.** P7 and the guide to upgrading say both. The allowance is still a total, so one name's repeats could hide in it. | the check; read |
+| KT17 | lingering alarms, and three names asked for again | **As strict.** The alarms must still clear, and a peer's arrive later, so an instant check would fail now and then. Three is one for each name of the sample. | the check; read |
+| KT18 | the count of a daily cap | Left to the work on the links. | not checked here |
+| KT19 | `RealLinkTest`, 1.6 times the payload | **1.5 again** for four cases of five. At 9.6 kbit/s it is the expected failure `thinnest-link-is-offered-too-much`, with 1,080,189 bytes against 1,080,000. | the check; ran |
+| KT19 | `CutTest`'s pulse, and `CleanHopTest`'s seven datagrams | **As strict.** A real reply follows a request, which wakes the island as the pulse does. Only source frames are left out, so every repair counts. | the check; read |
+| KT19 | the payload block's number and flags | **Stays.** `Bundle.decode` acts on neither, so damage to them changes no payload. | the check; read |
+| KT20 | tests of old data skip themselves | **Strict again.** With `CI` set, missing history fails them and `bin/test`. A failed build already did. CI runs in a clone, and all eight pinned commits are ancestors of the branch. The unit tests in the last 0.4's own commit are still not run; that commit cannot change. | the check; read |
+| KT21 | `bench/ten-times-day` | **Strict again:** it fails if tickets stay open. | the check; not run |
+| KT21 | `bench/fleet-day`, `bench/answers` | **Stay easier.** They measure costs. `--one-popular` and `requests-starve-a-thin-site` keep the first's old workload. The README lists that, and the overload by quick retries. | the check; read |
+| KT22 | `bin/simulate` does not collect on request | **Strict again.** Eight seeds took 40 s with collections and 45 s without, with equal results, in one run each. | the check; ran |
+| KT26 | a third more time on a thin link; a returning gateway's refusals; P8 by counts; a wildcard's share; two catalog checks at once | **Not restored.** The verdicts below stand. Only the second follows from a promise, P5. | the check; read |
+| | `StoredBackupIT` retries `upgrade` | **Looser than needed, and narrowed.** It also forgave a refused switch from 0.4. Only the sample of 0.5, which switches unasked, is now retried. `StoredFolderIT` and `StoredLabSwitchIT` had the same race, and share the rule. | the check; read |
+| | `resume_publishes_zone_that_neighbour_saw_hidden` orders `serve-stale` | **As strict.** Replicas now wait for `resume`, so the probe of whether Earth hears Mars needs that order. It concerns only Mars's zones, and the waits and the verdict are the same. | the check; read |
+| | `Delegating` uses `Confirmations` | **As strict.** The code only moved, with the same type, denial, invariant and excuse. | the check; read |
+| | `simulated_federations_fail` lost seed 5119700 | **Not shown to be covered.** The seed passes, but changes reshuffle seeds, and its stall was never traced. `OutdatedLessonTest.shortContactsOutliveASlowSpell` covers the cause that was found on real processes, with no year's cut. | the check; ran the seed |
+
+## Earlier verdicts
+
 The verdicts on K123 to K132 come from reading commits and code. Only K125's trial was run. [A table](#what-was-restored-afterwards) says what has changed since, and [the last section](#the-independent-check-of-the-changed-tests) judges later changes.
 
 **K124 (a3c1708): wrong before, looser than needed now, not restored.** Seed 220179 needs 104 s of its link, so 100 s was impossible. But the extra third is not derived, and the seed was seen to take 128 s.

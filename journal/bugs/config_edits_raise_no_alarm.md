@@ -24,7 +24,7 @@ Zone files are read only after an edit, as far as their SOA, and not on the stat
 **An ION or HDTN plan** that the federation file names was read again only at the next edit or start (`plan-file-edit-unseen`). A gateway now watches it too, so deleting it raises `bad-config`.
 The tests are `ConfigEditsIT.anEditOfAnIonFileAloneRaisesAnAlarm` and `MendedConfigTest.aGatewayReadsAnIonFileThatWasEditedOrMended`.
 
-**Left.** A relay does not watch that plan. It acts on what it reads, so a file that is half written could overrule contacts that it has learnt since. `MendedConfigTest.aRelayTakesOnSuchAnEditOrRaisesAnAlarm` is expected to fail.
+**Left then, and mended in 0.6** ([the plan](plan-file-edit-unseen.md), [the path](zones-path-deleted.md)). A relay does not watch that plan. It acts on what it reads, so a file that is half written could overrule contacts that it has learnt since. `MendedConfigTest.aRelayTakesOnSuchAnEditOrRaisesAnAlarm` is expected to fail.
 If a path is taken out of `zones` and its files are deleted too, nothing says which zones it meant. The data folder would have to note each path's zones, and keep that current as files are added, which was not built.
 `ConfigEditsIT.aPathThatIsTakenOutOfZonesRaisesAnAlarmThoughItsFileIsDeleted` is expected to fail, as `zones-path-deleted`.
 The script `edit_of_zones_passes_for_a_move` shows a path that is replaced by another of the same name.

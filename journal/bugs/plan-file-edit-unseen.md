@@ -1,0 +1,9 @@
+# A relay missed an edit of an ION or HDTN file (KO20)
+
+It was left over from [an earlier fix](config_edits_raise_no_alarm.md), and has no script.
+
+**Cause.** A relay did not watch the file, since it acts on what it reads, and a half-written plan can be valid.
+
+**Fix.** It watches the file, and raises `config-ignored` until the federation file is touched too.
+
+**Test.** `MendedConfigTest.aRelayRaisesAnAlarmUntilItsFederationFileIsWrittenToo`.
