@@ -6,7 +6,9 @@
 
 **Cause.** A place past the inbox's end was refused only after a restore.
 
-**Fix.** A place that no inbox of the island can have given out gets the 409. The island does not know how far it went back, so it sends the reader to the start.
+**Fix.** A place that no inbox of the island can have given out gets the 409, if it comes with `epoch`. The island does not know how far it went back, so it sends the reader to the start.
+
+At first it got the 409 without `epoch` too. `TicketsTest` showed that to be wrong: a program may wait for its tenth answer by `after=9`. So a reader without `epoch` is not protected.
 
 **Test.** `AnsweredTicketsTest.aReaderThatIsPastTheEndAfterARollbackIsSentToTheStart`, seen to fail without the fix.
 

@@ -112,7 +112,7 @@ final class InboxNumbers {
     } else if (restore != 0 && after > newest.lastSeq()) {
       // Once this restore's answers have been read, such a seq may be from any earlier history.
       requireWithin(open || newest.run.restore != restore ? newest : Numbered.NOTHING, after);
-    } else if (!open && after > Math.max(newest.lastSeq(), highestForgotten)) {
+    } else if (epoch.isPresent() && !open && after > Math.max(newest.lastSeq(), highestForgotten)) {
       // The island's disks went back, to a moment that is not known.
       requireWithin(Numbered.NOTHING, after);
     }

@@ -316,7 +316,6 @@ class AnsweredTicketsTest {
   void aReaderThatIsPastTheEndAfterARollbackIsSentToTheStart() {
     answer(4);
     assertThat(read(4)).isEmpty();
-    assertSentBack(() -> read(6), 0, 0);
     assertSentBack(() -> read(6, 0), 0, 0);
   }
 

@@ -1,0 +1,1 @@
+../known/specs_rig.py
