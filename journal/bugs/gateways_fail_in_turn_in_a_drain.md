@@ -1,6 +1,6 @@
 # Lookups are late when gateways are killed in turn
 
-KC11, with KC12 and KC13. Scripts: `gateways_fail_in_turn_in_a_drain` and `cold_gateways_miss_lookups`. Found by the independent record of the promises. **Two causes are mended, and all three bugs are still open.**
+KC11, with KC12 and KC13. Scripts: `gateways_fail_in_turn_in_a_drain` and `cold_gateways_miss_lookups`. Found by the independent record of the promises. **Two causes are mended, and the first script passes on idle cores. It still fails on busy ones, and KC12 and KC13 are open.**
 
 ## What the records show
 
@@ -36,5 +36,12 @@ In `Elections`, a returning voter stands 120 ms after the others.
 **Tests.** `PassingRoomTest`, and `ReturnTest.aNodeThatIsStillReturningLeavesAnElectionToItsPeer`. Both fail without their fix.
 
 **Cost.** A returning gateway refuses more of a burst. If its peers are over 5 ms away, each worker passes at most 64 lookups at a time. An election that only a returning gateway can win takes 120 ms longer.
+
+**On idle cores.** The unchanged script ran on eight cores of an idle machine, with the two builds in turn. The later one has other fixes too, and these two were not timed apart.
+
+| build | late in the worst judged 10 s, % | in the first 10 s, which are not judged | refused with no fault |
+|---|---|---|---|
+| b7f7baa8 | **1.40, 3.21,** 0.35 | 12.7, 9.7, 10.3 | 8,405; 4,148; 2,647 |
+| d66f0c0f | 0.05, 0.10, 0.31 | 10.8, 12.4, 14.7 | 6,426; 4,118; 5,539 |
 
 **Not tried.** Rehearsing lookups before a start ends, a lower priority for the worker while it can only refuse, and promoting a start's objects at their first collection.
