@@ -673,7 +673,7 @@ final class Backlog {
     Optional<Detour> detour =
         usual
             .filter(_ -> mayDetour(destination, previous))
-            .map(found -> Detour.find(topology, outages, found, now))
+            .map(found -> Detour.find(topology, outages, silent, found, now))
             .filter(found -> !found.obstacles().isEmpty());
     detour.ifPresent(found -> spread(found, previous));
     Optional<Route> route = detour.flatMap(Detour::route).or(() -> usual);

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  * @param route a way with no failed link, if the usual way has one and waiting for it looks slower
  */
 record Detour(Set<Leg> obstacles, Optional<Route> route) {
-  static Detour find(Topology topology, Outages outages, Route usual, long now) {
+  static Detour find(
+      Topology topology, Outages outages, Set<String> silent, Route usual, long now) {
     Set<Leg> failed = outages.failed();
     Set<Leg> obstacles = new LinkedHashSet<>();
     if (failed.isEmpty()) {
@@ -26,11 +27,20 @@ record Detour(Set<Leg> obstacles, Optional<Route> route) {
     }
     Routes routes = topology.routes();
     String destination = usual.hops().getLast().to();
-    List<Leg> blocking = among(failed, usual);
+    Function<Route, List<Leg>> failedOn =
+        way -> {
+          // Our link to an agent is blamed by a guess, which must not cut off those who answer.
+          boolean answers = topology.nextCustodian(way).filter(silent::contains).isEmpty();
+          return way.legs().stream()
+              .filter(failed::contains)
+              .filter(leg -> !(answers && outages.isOursAndOnlySilent(leg)))
+              .toList();
+        };
+    List<Leg> blocking = failedOn.apply(usual);
     obstacles.addAll(blocking);
     Optional<Route> clear = routes.route(topology.self(), destination, now);
     while (clear.isPresent()) {
-      List<Leg> met = among(failed, clear.get());
+      List<Leg> met = failedOn.apply(clear.get());
       if (met.isEmpty()) {
         break;
       }
@@ -89,9 +99,5 @@ record Detour(Set<Leg> obstacles, Optional<Route> route) {
         .routeWithout(topology.self(), to, now, Set.copyOf(barred))
         .map(Route::arrivalMs)
         .orElse(Long.MAX_VALUE);
-  }
-
-  private static List<Leg> among(Set<Leg> failed, Route route) {
-    return route.legs().stream().filter(failed::contains).toList();
   }
 }

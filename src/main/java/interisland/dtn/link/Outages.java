@@ -146,6 +146,14 @@ final class Outages {
     return failed;
   }
 
+  /** Whether a link begins here, and nothing but a neighbour's silence speaks against it. */
+  synchronized boolean isOursAndOnlySilent(Leg leg) {
+    Doubt doubt = doubts.get(leg);
+    return leg.from().equals(self)
+        && silentSince.containsKey(leg)
+        && (doubt == null || doubt.until <= time);
+  }
+
   /** How much longer a link is presumed to stay failed. */
   synchronized long lastsMs(Leg leg) {
     Belief belief = beliefs.get(leg);
