@@ -169,13 +169,13 @@ class ZoneAboveTest {
   }
 
   @Test
-  void itFollowsAMergedNameAsItComesAndGoesAndAsksOnlyWhileThereAreAny() {
+  void itFollowsAMergedNameAsItComesAndGoes() {
     startWithMergedRoot();
     assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);
     update(new Transaction(Name.ROOT, List.of(ADDRESS), List.of()));
     world.run(130_000);
-    assertThat(List.of(WWW, Name.of("new.earth.")))
-        .allMatch(name -> lookUp("mars", name, Type.A).status() == Status.REFUSED);
+    assertThat(lookUp("mars", WWW, Type.A).status()).isEqualTo(Status.REFUSED);
+    assertThat(fetch("mars", Name.of("new.earth."), Type.A).status()).isEqualTo(Status.REFUSED);
     update(new Transaction(Name.ROOT, List.of(), List.of(ADDRESS)));
     world.run(130_000);
     assertThat(fetch("mars", WWW, Type.A).records()).containsExactly(ADDRESS);

@@ -256,6 +256,12 @@ class CutsTest {
   }
 
   @Test
+  void aWildcardBelowALoopbackNameIsListedAsItself() {
+    earth.add("in-addr.arpa.", List.of("*.1.0.0.127.in-addr.arpa."));
+    expect(mars, "*.1.0.0.127.in-addr.arpa.", Answer.Status.OK);
+  }
+
+  @Test
   void manyPrivateNamesAreListedByTheirParent() {
     earth.add(".", List.of("localhost."));
     earth.island.change(".", List.of(), "168.192.in-addr.arpa. 60 IN NS blackhole.example.");

@@ -209,6 +209,12 @@ class LatePapersTest {
     assertThat(isAwaitedAfterARebuild("host1", 3)).isTrue();
   }
 
+  @Test
+  void norDoesOneThatADelegationHid() {
+    earth.change(FARM, List.of(), "host1." + FARM + " 60 IN NS host1." + FARM);
+    assertThat(isAwaitedAfterARebuild("host1", 4)).isTrue();
+  }
+
   private boolean isAwaitedAfterARebuild(String label, int serial) {
     String child = label + "." + FARM;
     earth.add(child, 1);

@@ -185,15 +185,15 @@ public record Giving(Context context, Registry registry) {
     return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
   }
 
-  /** Whether a zone above has the name, or is awaited and so may have it. */
+  /**
+   * Whether a zone above has the name, or is awaited and so may have it. A delegation counts, as it
+   * may hide records.
+   */
   private boolean isOverlapped(Name apex) {
     for (Name name = apex; !name.isRoot(); name = name.parent()) {
       Zone above = context.zone(name.parent());
       if (registry.tenures.awaited().containsKey(name.parent())
-          || (above != null
-              && above.whole()
-              && isCurrent(above)
-              && Papers.hasNamesAt(above, apex))) {
+          || (above != null && above.whole() && isCurrent(above) && above.exists(apex))) {
         return true;
       }
     }

@@ -41,7 +41,11 @@ record PrivateNames(Function<Name, @Nullable Zone> published) {
                             name -> LocalZones.denying(name) != null && !zone.at(name).isEmpty()));
     return Stream.concat(candidates, found)
         .filter(this::exists)
-        .map(name -> name.isWildcard() ? name.parent() : name)
+        .map(
+            name ->
+                name.isWildcard() && LocalZones.denying(name.parent()) != null
+                    ? name.parent()
+                    : name)
         .collect(
             Collectors.groupingBy(
                 name -> requireNonNull(LocalZones.denying(name)), Collectors.toSet()))
