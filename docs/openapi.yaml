@@ -235,7 +235,7 @@ paths:
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
         - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
-        - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names."}
+        - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names, or one with an unsigned or very large set."}
         - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
       requestBody:

@@ -122,7 +122,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean local = call.flag("local");
     boolean awaited = !local && isAwaited(apex);
     boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
-    if (!handedOver) {
+    if (!handedOver && !call.flag("force")) {
       Signatures.checkWhole(zone);
       if (orders.read(() -> island.upstream().hasSecondary(apex))) {
         zone.names().forEach(owner -> LargeSets.check(List.of(), zone.at(owner)));

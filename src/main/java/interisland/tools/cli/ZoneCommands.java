@@ -167,7 +167,8 @@ final class ZoneCommands {
 
     @Option(
         names = "--force",
-        description = "Add a zone that has moved here, though the file is not its last version.")
+        description =
+            "Add a zone that has moved here, though the file is not its last version, or one with an unsigned or very large set.")
     private boolean force;
 
     @Override

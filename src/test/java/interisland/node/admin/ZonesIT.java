@@ -86,6 +86,8 @@ class ZonesIT {
     assertThat(at("earth", "zone", "load", zone(folder, "safe.earth.", 2, bare)).err())
         .contains("new.safe.earth. A has no signature");
     at("earth", "zone", "load", zone(folder, "safe.earth.", 2, signed.toString())).ok();
+    at("earth", "zone", "remove", "safe.earth.").ok();
+    at("earth", "zone", "add", zone(folder, "safe.earth.", 9, bare), "--force").ok();
   }
 
   @Test

@@ -116,10 +116,31 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
     lab.close();
   }
 
-  /** An island of 0.5 switches unasked, and its port is closed while it restarts. */
+  /** An island of 0.5 does, and its port is closed while it restarts. */
+  private static boolean switchesUnasked(Path sample) {
+    return sample.endsWith("formats-0.5.0.zip");
+  }
+
+  static void awaitUnaskedSwitch(Path sample, RunningLab lab, String island) throws IOException {
+    if (switchesUnasked(sample)) {
+      eventually(
+          () ->
+              assertThat(
+                      lab.endpoints()
+                          .client(island)
+                          .get("/v1/status")
+                          .body()
+                          .path("version")
+                          .asString())
+                  .isNotEmpty()
+                  .doesNotStartWith("0.5"));
+      lab.awaitAnswering(island + "-1");
+    }
+  }
+
   static void upgrade(Path sample, RunningLab lab, String... options) {
     Object[] words = Stream.concat(Stream.of("upgrade"), Stream.of(options)).toArray();
-    if (sample.endsWith("formats-0.5.0.zip")) {
+    if (switchesUnasked(sample)) {
       eventually(() -> lab.command(words).ok());
     } else {
       lab.command(words).ok();

@@ -21,11 +21,13 @@ class StoredLabIT {
       ApiClient earth = stored.client("earth");
 
       lab.restart("tharsis-1");
+      StoredLab.awaitUnaskedSwitch(sample, lab, "tharsis");
       stored.checkPromises();
       lab.lab().kill("tharsis-1");
 
       // Only the relay can bring this.
       lab.restart("earth-1");
+      StoredLab.awaitUnaskedSwitch(sample, lab, "earth");
       assertThat(status(earth, "log.tharsis.")).isEqualTo("nxdomain");
       lab.command("lab", "start", "orbiter").ok();
       eventually(() -> assertThat(status(earth, "log.tharsis.")).isEqualTo("ok"));
