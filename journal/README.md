@@ -205,6 +205,15 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [promises-at-185f5fcb](promises-at-185f5fcb.md) | a record of 0.5.0, judged against each promise |
 | [checking-the-limits-without-a-fix](checking-the-limits-without-a-fix.md) | which claims that a fault has no fix held |
 | [promises-at-babe8aa7](promises-at-babe8aa7.md) | the same after the first mends of 0.6 |
+| [promises-at-b7f7baa8](promises-at-b7f7baa8.md) | the same with restores, rollbacks and moves |
+| [loosened-checks](loosened-checks.md) | each check that had been loosened, and what became of it |
+| [large-names](large-names.md) | how a name of megabytes fits a small heap |
+| [leads-of-one-island](leads-of-one-island.md) | what came of the suspected bugs in the log, the fence and disks |
+| [leads-of-restores](leads-of-restores.md) | what came of the suspected bugs in restores |
+| [leads-of-feeds](leads-of-feeds.md) | what came of the suspected bugs in feeds and moves |
+| [leads-of-fleets](leads-of-fleets.md) | what came of the suspected bugs in fleets |
+| [leads-of-links](leads-of-links.md) | what came of the suspected bugs in links and agents |
+| [leads-of-memory](leads-of-memory.md) | what came of the suspected bugs in memory and limits |
 
 ## Older words
 

@@ -13,3 +13,7 @@ Listing each built-in apex that has records was simpler. But one record, or the 
 **Test.** `CutsTest.aPrivateNameThatACatchAllHasIsFetchedAndNoOther` and `manyPrivateNamesAreListedByTheirParent`.
 
 **Cost.** Over 64 names in one built-in zone are listed by their parents, whose absent names then cross the link too. Such a zone is read whole when it is listed, and after a change to 10,000 names. A new private name is denied until the list has come. Both islands need the fix.
+
+## What an independent check then tried
+
+An independent check tried root and `arpa` zones, aliases, wildcards, 70 names, restarts and the deletion of a name with a pending ticket, and the answers were right. A subscriber at 0.5.0 read the lists, and denied those names as before. A wildcard directly below the reverse name of 127.0.0.1 made log entries fail (`wildcard_below_loopback_name_stops_lists`). A deleted wildcard's parent stayed listed (`private_names_cross_link_after_wildcard_is_deleted`).

@@ -11,3 +11,7 @@ Script: `backlog_holds_up_other_island_behind_agent`. Found by the independent c
 **Tests.** `SeveralAgentsTest.oneIslandsBacklogHoldsUpNeitherTheRepliesNorTheChangesOfAnother`, which fails without the fix.
 
 **Cost.** None was measured.
+
+## What an independent check then tried
+
+An independent check ran the script. Both islands' misses took at most a second beside the backlog.

@@ -15,3 +15,7 @@ Found by reading, in the check of excerpts. It is KW13.
 ## What an independent check then tried
 
 An independent check read the change at the origin, and found that it depends only on replicated state. It did not run a conversion from 0.4.
+
+## What an independent check then tried
+
+An independent check read the change at sites, and saw no fault in it. It did not run a conversion from 0.4.

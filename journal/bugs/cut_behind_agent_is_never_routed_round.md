@@ -11,3 +11,7 @@ Script: `cut_behind_agent_is_never_routed_round`. Found by the independent check
 **Tests.** `SeveralAgentsTest.aCutBehindAnAgentIsRoutedRoundThroughTheSameAgent`, which fails without the fix.
 
 **Cost.** If the agent itself is dead, each neighbour behind it must be found silent in its turn.
+
+## What an independent check then tried
+
+An independent check ran the script. The update and the answer arrived within 12 s. The rule that blames the first link brings back the fault of a dead island behind an agent.

@@ -11,3 +11,7 @@ Known bug KO23, with no script. Found by the check of the coder.
 **Tests.** `BadBundlesTest.oneBundleWithADamagedKeyIdRaisesNone`, which fails without the fix.
 
 **Cost.** A neighbour whose keys go wrong raises the alarm with its second bundle.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not try it on real processes.

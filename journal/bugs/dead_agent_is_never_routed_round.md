@@ -13,3 +13,7 @@ Script: `dead_agent_is_never_routed_round`. Found by the independent check of th
 **Cost.** What was in flight goes again. A failed way gets a probe every one to ten minutes.
 
 **Still open.** A neighbour at 0.5 does not change its own way.
+
+## What an independent check then tried
+
+An independent check ran the script, and the second agent carried the update and the answer within 6 s. With the neighbour at 0.5.0, neither arrived during a cut of 40 s, in line with what is left open. Both came within 2 s of its end.

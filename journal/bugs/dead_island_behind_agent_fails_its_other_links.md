@@ -13,3 +13,7 @@ Script: `dead_island_behind_agent_fails_its_other_links`. Found by the independe
 **Cost.** If the link to the agent is really cut, each neighbour behind it must fall silent before its packets take a detour.
 
 **Still open.** By reading, a third island that sends to Mars through Earth is told of the guess, and may avoid that link for Luna too.
+
+## What an independent check then tried
+
+An independent check ran the script twice, and it failed both times: Luna waited for its next direct pass. The control passed. By reading, `Detour.blamed` takes that pass for a detour to the dead island, and so blames the link to the agent again.

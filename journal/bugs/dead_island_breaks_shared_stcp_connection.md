@@ -11,3 +11,7 @@ Script: `dead_island_breaks_shared_stcp_connection`. Found by the independent ch
 **Tests.** `SeveralAgentsTest.norIsItsSilenceBlamedOnTheConnectionUnlessAllAreSilent`, which fails without the fix.
 
 **Cost.** A dead connection is closed only when the last busy neighbour is found silent.
+
+## What an independent check then tried
+
+An independent check ran the script. Luna's misses took at most 0.4 s, and the agent was not dialled again.

@@ -9,3 +9,7 @@ Script: `deleting_large_name_kills_gateway_for_good`. Part of KC3. Found by the 
 **Fix.** [Any name is now held in a small heap, and one rule bounds its edits.](../large-names.md) That page has the cost.
 
 **Tests.** `UpdaterTest.aCommandRefusesToEditANameThatIsPastTheIslandsRoom`, and `SmallMachineIT.aNameThatHasGrownToTheRoomCanBeDeleted`.
+
+## What an independent check then tried
+
+An independent check ran `names_at_the_room_of_a_small_heap` three times. Deletions within the room were taken, and those past it were refused.

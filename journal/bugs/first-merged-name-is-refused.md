@@ -13,3 +13,7 @@ Found by the work on [deeds](../deeds.md). It is KW28.
 ## What an independent check then tried
 
 An independent check read the first fix and saw no fault in it. It ran no case of its own for it.
+
+## What an independent check then tried
+
+An independent check merged the first names into a root zone with a wildcard while the link was cut. The name missed and its ticket was answered, and a name that had been refused began to resolve, also at a subscriber at 0.5.0. A resolver's root zone was asked for no name under the suffix.

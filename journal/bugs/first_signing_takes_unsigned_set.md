@@ -11,3 +11,7 @@ Script: `first_signing_takes_unsigned_set`. Found by the independent check of th
 **Cost.** One more reading of the file. The zones that an island is formed with, and an update that first signs the SOA, are not checked.
 
 **Test.** `ZonesIT.aFirstSigningMustSignEverySet`.
+
+## What an independent check then tried
+
+An independent check added zones that BIND had signed with NSEC and with NSEC3 opt-out, with glue, a wildcard and a DNAME. Both were taken. The export of a served zone with one unsigned set was refused, even with `--force`.

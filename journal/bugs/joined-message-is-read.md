@@ -16,3 +16,7 @@ An island at 0.5 could not read this, so checks begin once an acknowledgement ha
 **Not taken.** A hash in each fragment's header does not fit a full packet with the largest node numbers. A flag in the header would have to be kept in the outbox, the shares and the inbox.
 
 **Still open.** A message has no check if the neighbour runs 0.5, or has not yet acknowledged anything: `joined-before-first-acknowledgement` in `TallyTest`.
+
+## What an independent check then tried
+
+An independent check upgraded a chain of an origin, a relay, a hub and a subscriber in steps, each with a backlog that 0.5.0 had queued. All changes and answers arrived, with no alarm. When a neighbour's disk went back to 0.5.0, the streams started again, but the sound island raised `rolled-back` and was told to restore: `neighbours_return_to_0_5_raises_rolled_back_here`. A sender that went back in the middle of a large change, and wrote another, raised `rolled-back` itself, and all 300 new records arrived whole after 60 s.

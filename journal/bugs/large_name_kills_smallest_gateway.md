@@ -9,3 +9,7 @@ Part of KC3, with no script. Found by the independent check of the fixes for mem
 **Fix.** [Any name is now held in a small heap, and one rule bounds its edits.](../large-names.md) That page has the cost. The room is the least of the members'.
 
 **Test.** `SmallMachineIT.anIslandKeepsToTheRoomOfItsSmallestGateway`.
+
+## What an independent check then tried
+
+An independent check read the change and saw no fault. It did not run an island with unequal heaps.

@@ -14,3 +14,7 @@ Refusing it in every zone would lower the stated 16 MiB for a name, and end long
 **What is left.** A set still stops BIND if it came before `secondary add`, from a primary, or from another island.
 
 **Test.** `UpdaterTest.aSetCannotOutgrowAMessageInAZoneWithASecondary`.
+
+## What an independent check then tried
+
+An independent check saw the update refused, and BIND follow. Such a set that 0.5.0 had taken survived a kill and an upgrade. `zone add` refused the gateway's own export of a zone with such a set, even with `--force`.

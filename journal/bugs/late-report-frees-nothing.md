@@ -11,3 +11,7 @@ A lead from the reading of the links, with no script.
 **Tests.** `UnreportedTest.aRelayLetsGoOfAPacketThoughTheWayIsLongerThanPlanned`, which fails without the fix.
 
 **Cost.** Each such packet still goes twice.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not try it on real processes.

@@ -13,3 +13,7 @@ Left over from [another site's outage](other_sites_outage_stalls_site_behind_nat
 **Cost.** At most 160 bytes a minute from each follower, while the neighbour is silent.
 
 **Still open.** Only the leader counts a cap, so followers send nothing on a capped link.
+
+## What an independent check then tried
+
+An independent check cut the leader of three gateways off from one neighbour, while an unlisted site still answered. Both ran 0.5.0. The lead moved, and the update arrived after 101 s.

@@ -11,3 +11,7 @@ No script. It was a lead of the independent check of limits.
 **Cost.** Such a reply needs HTTP/1.1. Each order still takes time in proportion to all overrides, and `resume` still lists them whole.
 
 **Test.** `SmallMachineIT.overridesThatOutgrowTheHeapAsTextAreListed`.
+
+## What an independent check then tried
+
+An independent check listed 50, 100 and 150 small overrides, on both sides of the start of streaming. Each list was whole. Large ones were not tried.

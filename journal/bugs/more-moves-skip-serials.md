@@ -14,3 +14,7 @@ The tests also showed that a list tells of a longer tail only when it adds or re
 **Not changed.** If an operator opens the suffix, only the present version is published. A closed suffix is there to be reviewed, and its history could hold what the operator took out. `butAnOrderPublishesOnlyWhatTheZoneThenHas` guards that.
 
 **Cost.** A round trip for each stay. The version that was added is only in memory until the papers come, so a restart of all gateways before then still skips.
+
+## What an independent check then tried
+
+An independent check moved a zone five times between two islands, once back unchanged, and killed the first island twice. An absent subscriber and a present one both got every serial. Updates before the papers also arrived, but the subscriber lost its earlier history (`zone_added_before_papers_wipes_history`), and a restart before the papers skipped them, as the cost says. It did not run a hidden pattern at the old island.

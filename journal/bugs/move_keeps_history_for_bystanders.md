@@ -13,3 +13,7 @@ The hub's present subscribers would not do: an island that has heard of the move
 **Test.** `PartingTest.nothingStaysForAnAbsentIslandThatItsHubNeverServed`, `aHubsAnswerDoesNotUndoADismissal` and `papersHaveRoomForAThousandFollowersOfEachOfManyZones`.
 
 **Cost.** One more question and answer for each hub, and a small row there for each zone that has left. A hub that was ever restored names every island behind it. One that runs 0.5 does not answer, and is dismissed with its mark.
+
+## What an independent check then tried
+
+An independent check read the marks and the hubs' answers, and ran the script, with one bystander at 0.5.0 and one switched off. The subscriber got every serial, and nothing was kept after four hours. It ran no case of its own.

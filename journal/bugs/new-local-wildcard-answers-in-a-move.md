@@ -11,3 +11,7 @@ Left by [the fix for local wildcards](wildcard-answers-for-unknown-zone.md), and
 **Test.** `CutsTest.aLocalZoneThatIsAddedDuringAMoveOrClosureGuessesNothing` and `aGiversLocalWildcardDoesNotAnswerForTheZoneThatItGaveAway`.
 
 **Cost.** The new zone's wildcards, DNAMEs and delegations miss until the move or closure ends. So do an old one's, if its island is upgraded meanwhile.
+
+## What an independent check then tried
+
+An independent check added a local wildcard at the giver, the taker and a third island in the middle of a move, and killed the third. No wildcard answered for the zone below, and each answered its own names after the move.

@@ -13,3 +13,7 @@ Comparing the holder's first sequence with the tail's last was judged too weak. 
 **Test.** `PartingTest.noTailIsSentOfAZoneThatChangedWhileItsNewIslandHidIt`.
 
 **Cost.** Eight bytes in a list for each first copy. A zone that is added from another file, or at a raised serial, gets no tail. A holder that runs 0.5 or has dismissed all followers names no strand, so there a `hide` counts only if it was heard.
+
+## What an independent check then tried
+
+An independent check ran the script, and a variant in which the old island was cut off during the `hide` and the new one was then killed. The deleted name did not reach the subscriber's files in either.

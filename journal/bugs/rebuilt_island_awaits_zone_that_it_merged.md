@@ -16,3 +16,7 @@ Answering the parent's names while the zone stays awaited was rejected: it would
 **Test.** `LatePapersTest.aRebuiltIslandAwaitsAZoneUnlessItsNamesWereMergedSince` and `aRecordFromBeforeTheMoveShowsNoMerge`.
 
 **Cost.** A file that is forgotten in the middle of a merge passes for the whole merge. A zone is still awaited if it was removed with no merge, had leftovers above it, or came from 0.5.0. Nothing tells those from a forgotten file.
+
+## What an independent check then tried
+
+An independent check saw the script pass. Glue from before the move passed for a merge once its NS record was deleted, so the names of a forgotten file were denied (`leftover_glue_passes_for_a_merge`). A zone that was merged into one that the taker already had was still awaited (`rebuilt_island_awaits_zone_merged_as_the_manual_says`).

@@ -16,3 +16,7 @@ Known bug KC19, with no script. Found by the check of the caps.
 The simulation's seed 18 then left a change waiting after a plan had lifted the caps. So a word is ignored unless the hearer's own plan has a cap on that way.
 
 **Still open.** A relay at 0.5 tells nothing. A relay's cap still holds back a site's question about another site.
+
+## What an independent check then tried
+
+An independent check had an upgraded relay's cap bind for a source at 0.5.0, which raised no alarm. Once upgraded, the source went round the cap. It did not try the share for misses.

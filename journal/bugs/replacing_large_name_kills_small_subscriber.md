@@ -9,3 +9,7 @@ Script: `replacing_large_name_kills_small_subscriber`. Part of KC3. Found by the
 **Fix.** [Any name is now held in a small heap, and one rule bounds its edits.](../large-names.md) That page has the cost. The site replaces 3.8 MB, and stops the zone at 4.5.
 
 **Test.** `SmallMachineIT.aNameThatFitsCanBeReplacedWhole`, which now gives new data three times, and then too much.
+
+## What an independent check then tried
+
+An independent check ran the script. The site refused the replacement and lived. Smaller replacements reached it.

@@ -11,3 +11,7 @@ Part of known bug KC31, with no script. It was [left by an earlier fix](ways-tha
 **Tests.** `dtn.stream.KnownBugsTest.aBacklogOfRepliesLeavesAThinWayForAWideOne`, which fails without the fix.
 
 **Cost.** None was measured.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not try it on real processes.

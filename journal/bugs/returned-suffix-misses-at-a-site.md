@@ -11,3 +11,7 @@ A lead from reading 0.5.0, with no script or id. A test showed it.
 **Test.** `CutsTest.aSiteAnswersUnderASuffixThatCameBackFromOneThatItNeverKnew`.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check removed a site, merged a name of its suffix at headquarters, and cut another site off. That site answered as headquarters did, and followed the suffix when a new site took it. The check did not confirm that its excerpt lacked the removed site.

@@ -13,3 +13,7 @@ Left over from [the rollback of an upgraded island](request_after_rollback_of_up
 **Cost.** Up to three acknowledgements for each pair of islands, once.
 
 **Still open.** A message that is written within that round trip is treated as one to an island at 0.5.
+
+## What an independent check then tried
+
+An independent check upgraded the two ends of a stream at different times, with messages waiting between them. No false `rolled-back` followed. It did not run the rollback of a request again.

@@ -13,3 +13,7 @@ Part of known bug KO13, with no script. Found by the check of the caps.
 **Cost.** What a capped relay already holds may arrive twice.
 
 **Still open.** `expected-at-ignores-a-cap`: the cap that holds a reply back is counted at the other end. Multicast packets and the changes of held names do not go round a cap.
+
+## What an independent check then tried
+
+An independent check filled an upgraded relay's cap, beside a slower way through a relay at 0.5.0. The changes waited while their source ran 0.5.0, and arrived 28 s after its upgrade. Later ones took under a second.

@@ -11,3 +11,7 @@ Left by [the fix for unsigned zones](name_above_child_zone_is_denied.md). It has
 **Test.** `ProofsTest.aNameAboveAnUndelegatedZoneIsNotDeniedByCodeOrByProof`.
 
 **Cost.** A validator cannot verify that reply, and fails the empty name. Only the zone's signer can do better, by adding the delegation.
+
+## What an independent check then tried
+
+An independent check asked a validating Unbound for undelegated children of a zone with NSEC3 opt-out. They resolved when Unbound was told that they are insecure. Otherwise they got SERVFAIL, where 0.5.0 gave NXDOMAIN for the deeper one.

@@ -13,3 +13,7 @@ Script: `small_receiver_cannot_use_spare_repair`. Found by the independent check
 **Cost.** The heap stays fuller during a backlog. If it is needed, a loss still costs a round trip.
 
 **Test.** `CodingMemoryTest.spareRepairOfALargerSenderStaysInTheRoomAndMakesGoodEveryLoss`.
+
+## What an independent check then tried
+
+An independent check ran the script once. The longest stand was 2 s, against a round trip of 40.

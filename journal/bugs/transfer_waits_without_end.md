@@ -11,3 +11,7 @@ No script. Found by the independent check of [the fix for ordinary transfers](or
 **Cost.** It then starts again from its beginning. Slow readers can still delay others.
 
 **Test.** `TransferRoomTest.aWaitBehindStalledReadersEnds`.
+
+## What an independent check then tried
+
+An independent check gave a gateway of 256 MiB 29 slow readers. A tiny zone still came at once, and a large one came whole afterwards. The refusal after 20 s was not observed.

@@ -13,3 +13,7 @@ Known bug KC33, left over from [the first such fault](wiped_relay_gets_large_pla
 **Cost.** A party that will not take the plan is sent it once more after each restart.
 
 **Wrong guesses.** The second test then took 41.5 s of its 40, and 40.6 with more frequent probes. Letting changes pass the plan gained nothing, and was undone. The cause was that the unreported packets had lowered the datagrams to 256 bytes. They no longer count as too large.
+
+## What an independent check then tried
+
+An independent check read the change, and found no fault. It did not try it on real processes.
