@@ -113,12 +113,16 @@ final class PeerStreams {
   public String island = "";
   public long ourEpoch;
 
-  /** When we last found that we had forgotten messages within an epoch, or 0. */
+  /** When we last started the streams again within an epoch, or 0. */
   public long startedOverAt;
 
   /** Whether this island has been restored since {@link #startedOverAt}. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
+
+  /** Whether that start was only because the other island went back to 0.5. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean startedOverForThem;
 
   /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
@@ -160,6 +164,11 @@ final class PeerStreams {
   /** What our stream frames give as our epoch. */
   long announcedEpoch() {
     return Math.max(ourEpoch, startedOverAt);
+  }
+
+  /** Whether the other island has shown that ours went back in time, in this epoch. */
+  boolean needsRestore() {
+    return startedOverAt > ourEpoch && !restoredSince && !startedOverForThem;
   }
 
   void heardEpoch(long epoch) {

@@ -40,9 +40,7 @@ final class StreamAlarms {
 
   /** Nothing is awaited of a party that is no longer in the federation. */
   void check(PeerStreams them, boolean isParty) {
-    if (them.ourEpoch == replica.epoch()
-        && them.startedOverAt > them.ourEpoch
-        && !them.restoredSince) {
+    if (them.ourEpoch == replica.epoch() && them.needsRestore()) {
       raiseRolledBack(replica, them.island);
     }
     if (hasReturned(them)) {

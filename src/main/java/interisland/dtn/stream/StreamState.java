@@ -435,9 +435,10 @@ final class StreamState {
 
   private void discharge(PeerStreams them, StreamFrame.Ack ack) {
     them.acks++;
-    if (showsRollback(them, ack)) {
+    boolean rolledBack = showsRollback(them, ack);
+    if (rolledBack || showsReturnTo05(them, ack)) {
       them.tallies = ack.tallies() != null;
-      startOver(them);
+      startOver(them, rolledBack);
       return;
     }
     Tallies theirs = ack.tallies();
@@ -463,7 +464,7 @@ final class StreamState {
 
   /**
    * Whether the other island has had what we have not written, or we lack a fragment that we
-   * acknowledged, or it has gone back to 0.5 and taken checked messages, which that cannot read.
+   * acknowledged.
    */
   private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
     Tallies theirs = ack.tallies();
@@ -473,12 +474,8 @@ final class StreamState {
     }
     for (Transport.Channel channel : CHANNELS) {
       PeerStreams.Streams streams = them.on(channel);
-      Ranges kept = Ranges.read(ack.channels().get(channel.code()));
-      long readable =
-          theirs == null && streams.checkedFrom != null ? streams.checkedFrom : streams.next;
       if (ack.settled().get(channel.code()) > streams.received.firstAbsent(0)
-          || (ack.renewed() == them.outgoingRenewed
-              && !kept.within(readable, Ranges.LIMIT).isEmpty())) {
+          || coversFrom(them, ack, channel, streams.next)) {
         return true;
       }
     }
@@ -486,12 +483,33 @@ final class StreamState {
   }
 
   /**
+   * Whether the other island runs 0.5 again and has taken checked messages, which that cannot read.
+   */
+  private static boolean showsReturnTo05(PeerStreams them, StreamFrame.Ack ack) {
+    return ack.tallies() == null
+        && CHANNELS.stream()
+            .anyMatch(
+                channel ->
+                    them.on(channel).checkedFrom instanceof Long first
+                        && coversFrom(them, ack, channel, first));
+  }
+
+  private static boolean coversFrom(
+      PeerStreams them, StreamFrame.Ack ack, Transport.Channel channel, long first) {
+    return ack.renewed() == them.outgoingRenewed
+        && !Ranges.read(ack.channels().get(channel.code())).within(first, Ranges.LIMIT).isEmpty();
+  }
+
+  /**
    * Our whole island has gone back in time unnoticed. Its fragment numbers would repeat and its
    * gaps never fill, so the streams start again as after a restore, and the feeds compare their
-   * heads.
+   * heads. So they do, with no alarm, if it is the other island that has gone back to 0.5.
    */
-  private void startOver(PeerStreams them) {
-    StreamAlarms.raiseRolledBack(replica, them.island);
+  private void startOver(PeerStreams them, boolean rolledBack) {
+    if (rolledBack) {
+      StreamAlarms.raiseRolledBack(replica, them.island);
+    }
+    them.startedOverForThem = !rolledBack && !them.needsRestore();
     them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
     them.restoredSince = false;
     correspondents.restart(them, false);

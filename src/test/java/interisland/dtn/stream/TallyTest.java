@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.MalformedException;
+import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.dtn.stream.Transport.Channel;
@@ -187,6 +188,47 @@ class TallyTest {
     space.run(2 * MINUTE);
 
     assertRestarted();
+  }
+
+  @Test
+  void aNeighboursReturnTo05RestartsTheStreamsButIsNoRollbackOfOurs() {
+    hearAcknowledgementOf05();
+
+    assertThat(a.restarts("b")).isOne();
+    assertThat(a.alarms.active()).isEmpty();
+
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("rolled-back");
+  }
+
+  @Test
+  void norDoesItEndTheAlarmForOne() {
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    hearAcknowledgementOf05();
+    a.alarms.clear(AlarmKind.ROLLED_BACK, "b");
+    a.gateways.getFirst().reloadFromStore();
+    space.run(2 * MINUTE);
+
+    assertThat(a.restarts("b")).isEqualTo(2);
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("rolled-back");
+  }
+
+  /** It covers a checked message, and has no tallies. */
+  private void hearAcknowledgementOf05() {
+    send(a, 5, 10);
+    space.run(2 * MINUTE);
+    b.transport().flush();
+    byte[] stored = b.gateways.getFirst().store.get(Keyspace.POST.key(3).text("a").toBytes());
+    PeerStreams theirs = Cbor.decode(stored, PeerStreams.class);
+    StreamFrame.Ack ack = StreamFrame.Ack.of(theirs);
+    var old = new StreamFrame.Ack(ack.renewed(), ack.channels(), ack.settled(), ack.pulse(), null);
+    Run run =
+        new Run(
+            "b", 1, new StreamFrame(theirs.announcedEpoch(), theirs.theirEpoch, 0, old).toBytes());
+    var _ = a.transport().apply(new TransportCommand.Admit(0, List.of(run), List.of(), List.of()));
+    space.run(2 * MINUTE);
   }
 
   private void changeReceiver(Consumer<PeerStreams> change) {
