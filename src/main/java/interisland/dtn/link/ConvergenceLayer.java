@@ -109,6 +109,10 @@ public interface ConvergenceLayer {
     return Carrier.DATAGRAMS;
   }
 
+  default Overhead overhead(String party) {
+    return Overhead.NONE;
+  }
+
   /** The largest bundle that a connection to that party takes, or 0 if there is none. */
   default int largestBundle(String party) {
     return 0;

@@ -82,14 +82,6 @@ public final class Link {
 
   private static final long MAX_SILENT_REST_MS = 15_000;
 
-  /** How much longer a TCP header usually is. */
-  private static final int TCP_OVER_UDP_BYTES = 24;
-
-  private static final int TCPCL_HEAD_BYTES = 35;
-
-  /** TCP's acknowledgement and TCPCL's, with their headers. */
-  private static final int TCPCL_ACK_BYTES = 52 + 70;
-
   /** Datagrams in one millisecond: about 700 Mbit/s. */
   private static final int MAX_BURST = 64;
 
@@ -750,7 +742,7 @@ public final class Link {
         && !window.isCapped()
         && Batcher.size(frame) > 0
         && !neighbour.sender.isSilent()) {
-      pacer.sent(window, Batcher.size(frame) + TCP_OVER_UDP_BYTES);
+      pacer.sent(window, Batcher.size(frame) + Overhead.TCP_OVER_UDP_BYTES);
       addToBatch(neighbour, frame, window.to(), now);
       return 0;
     }
@@ -766,11 +758,7 @@ public final class Link {
 
   private boolean pay(Window window, int bytes, long now) {
     return !window.isCapped()
-        || budget(window)
-            .spend(
-                window,
-                bytes + (isConnection(window) ? TCP_OVER_UDP_BYTES + TCPCL_HEAD_BYTES : 0),
-                now);
+        || budget(window).spend(window, bytes + overhead(window).headBytes, now);
   }
 
   /** A connection acknowledges each bundle that comes, whatever the cap says. */
@@ -780,12 +768,13 @@ public final class Link {
           .timing
           .window(now)
           .filter(Window::isCapped)
-          .ifPresent(window -> budget(window).count(window, TCPCL_ACK_BYTES, now));
+          .ifPresent(
+              window -> budget(window).count(window, overhead(window).acknowledgementBytes, now));
     }
   }
 
-  private boolean isConnection(Window window) {
-    return node.wire().carrier(window.to()) != Carrier.DATAGRAMS;
+  private Overhead overhead(Window window) {
+    return node.wire().overhead(window.to());
   }
 
   /** Chooses which of a party's addresses get the datagrams of a frame. */

@@ -1,6 +1,7 @@
 package interisland.dtn.tcp;
 
 import interisland.base.heap.HeapBudget;
+import interisland.dtn.link.Overhead;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -69,6 +70,8 @@ abstract sealed class Session permits StcpSession, TcpclSession {
   abstract byte[] keepalive();
 
   abstract Duration keepalivePause();
+
+  abstract Overhead overhead();
 
   /** The largest bundle that the peer takes. */
   abstract int largestBundle();

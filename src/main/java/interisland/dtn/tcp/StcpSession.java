@@ -2,6 +2,7 @@ package interisland.dtn.tcp;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
+import interisland.dtn.link.Overhead;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -64,6 +65,11 @@ final class StcpSession extends Session {
   @Override
   Duration keepalivePause() {
     return KEEPALIVE;
+  }
+
+  @Override
+  Overhead overhead() {
+    return Overhead.STCP;
   }
 
   @Override

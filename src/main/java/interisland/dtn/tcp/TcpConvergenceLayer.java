@@ -7,6 +7,7 @@ import interisland.base.time.Loop;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.Challenge;
 import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.Overhead;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -237,6 +238,14 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     return firstSession(party)
         .map(session -> session.isBehind() ? Carrier.BEHIND : Carrier.CONNECTED)
         .orElse(Carrier.DISCONNECTED);
+  }
+
+  /** With no session to send by, bundles can still come by STCP. */
+  @Override
+  public Overhead overhead(String party) {
+    return peers.containsKey(party)
+        ? firstSession(party).map(Session::overhead).orElse(Overhead.STCP)
+        : Overhead.NONE;
   }
 
   @Override

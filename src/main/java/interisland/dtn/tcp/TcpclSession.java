@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
+import interisland.dtn.link.Overhead;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -313,6 +314,11 @@ final class TcpclSession extends Session {
   @Override
   Duration keepalivePause() {
     return keepaliveSeconds == 0 ? KEEPALIVE : Duration.ofSeconds(keepaliveSeconds);
+  }
+
+  @Override
+  Overhead overhead() {
+    return Overhead.TCPCL;
   }
 
   @Override

@@ -6,6 +6,7 @@ import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dtn.link.ConvergenceLayer.Carrier;
+import interisland.dtn.link.Overhead;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +78,25 @@ class ConnectionTest {
     long sent = out.bytes - before;
     assertThat(sent).isBetween(cap / 2, cap);
     assertThat(sent + sent / 1460 * 40).isLessThanOrEqualTo(cap);
+  }
+
+  @Test
+  void aCapOnStcpIsNotChargedTheBytesOfTcpcl() {
+    assertThat(sentUnderCap(Overhead.STCP)).isGreaterThan(sentUnderCap(Overhead.TCPCL) + 10_000);
+  }
+
+  private static long sentUnderCap(Overhead overhead) {
+    Space space =
+        new Space(1, 1).islands("a", "b").link("a", "b", ALWAYS, 2_000_000, 300, Noise.NONE);
+    space.contacts.replaceAll(contact -> contact.capped(1_000_000));
+    Island sender = new Island(space.publish(), "a");
+    var _ = new Island(space, "b");
+    Space.Direction out = space.direction("a", "b");
+    out.carrier = Carrier.CONNECTED;
+    out.connectionOverhead = overhead;
+    sender.write("b", Channel.REPLY, 20, 100_000);
+    space.run(10 * MINUTE);
+    return out.bytes;
   }
 
   private void arrives(long withinMs) {

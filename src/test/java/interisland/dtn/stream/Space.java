@@ -4,6 +4,7 @@ import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.Overhead;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -60,6 +61,7 @@ final class Space {
     long refused;
 
     ConvergenceLayer.Carrier carrier = ConvergenceLayer.Carrier.DATAGRAMS;
+    Overhead connectionOverhead = Overhead.TCPCL;
     boolean down;
     BooleanSupplier drop = () -> false;
 
@@ -275,6 +277,13 @@ final class Space {
       @Override
       public Carrier carrier(String party) {
         return direction(from, party).carrier;
+      }
+
+      @Override
+      public Overhead overhead(String party) {
+        return carrier(party) == Carrier.DATAGRAMS
+            ? Overhead.NONE
+            : direction(from, party).connectionOverhead;
       }
 
       @Override

@@ -15,6 +15,7 @@ import interisland.dtn.bundle.Bundle;
 import interisland.dtn.bundle.Endpoint;
 import interisland.dtn.link.Challenge;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
+import interisland.dtn.link.Overhead;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpRig.End;
 import interisland.federation.trust.Keyring;
@@ -254,6 +255,19 @@ class TcpConvergenceLayerTest {
       eventually(() -> assertThat(strangers).filteredOn(End::staysOpen).hasSizeBetween(1, 30));
       neighbour.say(whole.substring(100));
       assertThat(hex(port.received())).isEqualTo(large);
+    }
+  }
+
+  @Test
+  void eachProtocolHasItsOwnOverhead() throws Exception {
+    var _ = dialled(IONS_INIT);
+    rig.await(Carrier.CONNECTED);
+    assertThat(rig.overhead(TcpRig.PEER)).isEqualTo(Overhead.TCPCL);
+    assertThat(rig.overhead("another")).isEqualTo(Overhead.NONE);
+    try (TcpRig simple = new TcpRig(Protocol.STCP)) {
+      var _ = simple.beDialled();
+      simple.await(Carrier.CONNECTED);
+      assertThat(simple.overhead(TcpRig.PEER)).isEqualTo(Overhead.STCP);
     }
   }
 

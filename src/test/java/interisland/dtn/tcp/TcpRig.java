@@ -11,6 +11,7 @@ import interisland.base.time.ThreadLoop;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.bundle.Endpoint;
 import interisland.dtn.link.ConvergenceLayer.Carrier;
+import interisland.dtn.link.Overhead;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.tools.lab.FreePorts;
 import interisland.tools.lab.RunningLab;
@@ -137,6 +138,10 @@ final class TcpRig implements AutoCloseable {
 
   Carrier carrier() {
     return CompletableFuture.supplyAsync(() -> layer.carrier(PEER), loop).join();
+  }
+
+  Overhead overhead(String party) {
+    return CompletableFuture.supplyAsync(() -> layer.overhead(party), loop).join();
   }
 
   void await(Carrier wanted) {
