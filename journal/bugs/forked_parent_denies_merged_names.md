@@ -8,7 +8,7 @@ Script: `forked_parent_denies_merged_names`. It has no id. Found by the independ
 
 **Fix.** A replica that is known to have parted from its origin's branch counts as behind every seam of its epoch.
 
-We tried to spare the seams from before the fork by asking whether the replica has a name there. A wildcard or a leftover record passes that test too, and a seam has no stamp, so we dropped it.
+We thought of sparing the seams from before the fork by asking whether the replica has a name there. A wildcard or a leftover record passes that test too, and a seam has no stamp, so we dropped it.
 
 **Test.** `BranchesTest.aForkedParentDoesNotDenyTheNamesThatWereMergedIntoIt`, seen to fail without the fix.
 

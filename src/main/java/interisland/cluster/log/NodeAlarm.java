@@ -18,7 +18,7 @@ public enum NodeAlarm {
       "its ticket journal is damaged (%s); it waits for a majority of the members, not counting itself, to send it their state. If no such majority is left, the tickets of its last seconds may be lost: stop it and run: interisland vouch CONFIG --accept-loss"),
   FIRST_START(
       AlarmKind.FIRST_START,
-      "it has just been formed or restored, and waits for %s, which may hold updates that it lacks. Start them. If they have not run since the island was formed or restored, you may instead stop this gateway, run `interisland vouch CONFIG`, and start it again"),
+      "it has just been formed or restored, and waits for %s, which may hold updates that it lacks. Start them. If they have not run since the island was formed or restored, or this is this gateway's first folder since then, you may instead stop this gateway, run `interisland vouch CONFIG`, and start it again"),
   ASTRAY(
       AlarmKind.ASTRAY,
       "its state %s; it answers nothing until the others have refilled it. This is a bug or bad memory: keep its log and the folder set-aside/ of its data, and report it"),

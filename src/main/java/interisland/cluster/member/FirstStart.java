@@ -41,7 +41,7 @@ final class FirstStart {
   /** Whether the node may take part in elections. */
   boolean isOver() {
     if (until != 0) {
-      unheard.removeIf(peers::knowsNoOtherFolder);
+      unheard.removeIf(peers::hasAccepted);
       if (unheard.isEmpty() || environment.clock().now() > until) {
         end();
       }

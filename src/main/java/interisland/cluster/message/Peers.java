@@ -117,15 +117,10 @@ public final class Peers {
         .allMatch(voter -> knows(voter, incarnation));
   }
 
-  /** Whether a peer has accepted this node's folder, or has nothing of this cluster to remember. */
-  public boolean knowsNoOtherFolder(Member member) {
-    Peer peer = known.get(member);
+  /** Whether a peer has accepted this node's folder. One without its own cannot tell. */
+  public boolean hasAccepted(Member member) {
     Hello hello = current(member);
-    return knows(member, incarnation)
-        || (peer != null && peer.foreign)
-        || (hello != null
-            && hello.condition() == Condition.RECOVERING
-            && hello.yours().equals(Incarnation.NONE));
+    return hello != null && hello.condition() != Condition.RECOVERING && knows(member, incarnation);
   }
 
   /** Whether a majority of the voters, without this node, durably know it as this folder. */

@@ -150,11 +150,15 @@ class OneFolderTest {
       case "formed" -> c.restartOn(formed(c, "input", Long.MAX_VALUE));
       case "empty" -> c.restartOn(new MemoryDisk());
       case "foreign" -> c.restartOn(formed(c, "other input", 0));
-      default -> {
-        b.kill();
-        Founding.trust(b.disk, b.member);
-        b.start();
-      }
+      default -> {}
+    }
+    if (!how.equals("formed")) {
+      // A member without its folder cannot say what that folder knows.
+      island.run(10_000);
+      assertThat(a.serves() || b.serves()).isFalse();
+      b.kill();
+      Founding.trust(b.disk, b.member);
+      b.start();
     }
     island.await("a start", () -> a.serves() && b.serves(), 10_000);
     assertThat(b.alarmKinds()).doesNotContain("first-start");

@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AbsencesTest {
-  private static final long NOW = 10_000;
   private static final long BOUND_MS = 1000;
 
   private final Alarms alarms = new Alarms();
   private final Conditions links = new Conditions(alarms, LinkHealth.LOOKS);
   private final Absences absences = new Absences();
+  private long now = 10_000;
   private long heartbeat;
   private List<FeedStatus.Lag> lags = List.of();
 
@@ -37,7 +37,7 @@ class AbsencesTest {
             found,
             () -> List.of(feed),
             () -> Stream.of(new ZoneInfo("earth", BOUND_MS, 0, false)),
-            NOW));
+            now));
     links.set(found, absences::isContinuedBy);
     absences.note(Health.of("mars", "mars-1", true, Map.of("mars-1", alarms.active())).alarms());
     return alarms.active().stream().map(Alarm::kind).toList();
@@ -53,10 +53,19 @@ class AbsencesTest {
     for (int i = 0; i < 100; i++) {
       assertThat(look()).containsExactly("feed-behind");
     }
-    heartbeat = NOW;
+    heartbeat = now;
     lags = List.of(new FeedStatus.Lag(Name.of("earth."), 1L, 2, false));
     assertThat(look()).containsExactly("feed-behind");
     lags = List.of();
+    assertThat(look()).isEmpty();
+  }
+
+  @Test
+  void aHeartbeatFromAfterTheOutageEndsItThoughTheBoundIsShorterThanTheWay() {
+    absences.note(List.of(new Health.Finding("link-silent", "earth", "", "mars-2")));
+    assertThat(look()).containsExactly("feed-behind");
+    heartbeat = now + 1;
+    now += 2 * BOUND_MS;
     assertThat(look()).isEmpty();
   }
 
