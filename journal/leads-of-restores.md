@@ -1,6 +1,6 @@
 # What is left of the faults of restores
 
-Several of [the limits after a restore](limits-without-a-fix.md#after-a-restore) had a fix after all: [a primary behind a leap](bugs/primary_removed_and_added_is_never_followed.md), [a replaced folder's knowledge](bugs/restore-ignores-replaced-folder.md), [an unseen hide](bugs/hide-that-no-neighbour-saw.md), [a first site](bugs/restore_denies_first_site.md) and [a failed `--supersede`](bugs/failed-supersede-parts-backups.md).
+Several of [the limits after a restore](limits-without-a-fix.md#after-a-restore) had a fix after all: [a replaced folder's knowledge](bugs/restore-ignores-replaced-folder.md), [an unseen hide](bugs/hide-that-no-neighbour-saw.md), [a first site](bugs/restore_denies_first_site.md) and [a failed `--supersede`](bugs/failed-supersede-parts-backups.md).
 
 ## Attempts that were not kept
 

@@ -1,6 +1,6 @@
 # After `primary remove` and `primary add`, a restored island never follows the zone again
 
-Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. A first fix was undone, and [a second](#the-fix) holds for unsigned zones.
+Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. It is open: a first fix was undone, and so was [a second](#a-second-fix-that-was-undone).
 
 **How it showed.** At an island that was once restored, `primary remove` raised a zone's serial by 100 million and did not say so. The same `primary add` then failed under `primary-behind` (X1). `--drop` does not help. The ways out are `rewind`, which shows an older serial, or a jump of the primary's serial.
 
@@ -28,9 +28,9 @@ The bug itself raises an alarm and has a cure, so the leap at the order is back.
 
 An independent check took a zone over after a restore. The order printed the serial that hosts then got.
 
-## The fix
+## A second fix that was undone
 
-The leap stays, but no longer counts against a primary. The island notes the serials that each leap passes over. A primary among them is judged as if there had been no leap, and if it is followed, its serials are raised by the leap. That also frees a `primary add` that is repeated after a plain restore or a rebuilding.
+This was the design of 624365d5. The leap stays, but no longer counts against a primary. The island notes the serials that each leap passes over. A primary among them is judged as if there had been no leap, and if it is followed, its serials are raised by the leap. That also frees a `primary add` that is repeated after a plain restore or a rebuilding.
 
 | option | verdict |
 |---|---|
@@ -38,8 +38,16 @@ The leap stays, but no longer counts against a primary. The island notes the ser
 | Shift for good | A zone could never be signed again. So the shift ends when the primary passes the zone's serial, or at `rewind ZONE`. That order first ended it only under an alarm, which `restore_before_primary_add_lowers_serial` showed. |
 | End it during the comparison after a restore too | The lost life may have shifted that very serial. |
 
-**Tests.** `ShiftTest`, and `CeilingsTest.aRestoresLeapDoesNotCountAgainstAPrimaryButAnUpdateDoes`. The script had never given `resume`, so it could not pass. It now does, and also checks the serial.
+The script passed. An independent check then found three faults of the shift:
 
-**Cost.** Such a zone has its primary's records but not its serials, against the letter of X1. No serial that hosts may see is also the primary's. Its first copy is transferred twice.
+| script | what went wrong |
+|---|---|
+| `shift_hides_primary_that_went_back` | A shifted serial was compared with the replaced folder's unshifted one. A primary that had gone back was taken, and a name was denied with no alarm. |
+| `restore_forgets_shift` | A restore from a backup before the shift showed serial 6 after 100 million, with no alarm. |
+| `shifted_zone_that_moves_is_never_followed` | The papers of a move lacked the shift, so the new island refused the primary. |
 
-**What is left.** A signed zone still waits under `primary-behind`. By reading, so does one whose leap came with a `zone add` after the restore, and one that has had two restores with `--replace` before the order is repeated.
+The first and last could be mended. For the second we found no way: with the folder lost, nothing tells the island that a shift began after its backup. The bug itself raises an alarm and has a cure, so the shift was taken out.
+
+**Tests.** `LeapBeforePrimaryTest` has the bug as the expected failure `KW4`, and requires that no serial is made up for a primary's records. The script is in `checks/known` again. It had never given `resume`, so it could not pass. It now does, and also checks the serial.
+
+**What is left.** While such a zone waits under `primary-behind`, it denies the names that it lacks. Letting them miss was not attempted.

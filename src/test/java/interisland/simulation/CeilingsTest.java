@@ -26,7 +26,6 @@ import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.serial.OwnSerials;
-import interisland.origin.serial.PrimarySerials;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -324,19 +323,6 @@ class CeilingsTest {
 
     advance(serial(SHOP), 2_027_010_500);
     assertThat(isReused(SHOP)).as("it was followed across the restore").isTrue();
-  }
-
-  @Test
-  void aRestoresLeapDoesNotCountAgainstAPrimaryButAnUpdateDoes() {
-    add(SHOP, 5);
-    restore(backUp());
-    int first = serial(SHOP);
-    assertThat(jump(SHOP, first + 2)).isNull();
-    var primaries = new PrimarySerials(gateway().island().state(), gateway().island().ledger());
-
-    assertThat(
-            IntStream.of(6, 7, 9000, first, first + 2).filter(at -> primaries.needsShift(SHOP, at)))
-        .containsExactly(7, 9000);
   }
 
   @Test

@@ -108,8 +108,6 @@ final class Check {
   /** The addresses that have what this check is to take. */
   private Server primary;
 
-  private Shift shift;
-
   Check(
       StateContext replica,
       Upstream upstream,
@@ -130,7 +128,6 @@ final class Check {
     beganAt = replica.clock().now();
     advances = new Advances(source, beganAt, upstream.zones.nameRoom());
     turn = rounds.nextTurn();
-    shift = source.catalog() ? Shift.NONE : upstream.zones.shift(apex);
   }
 
   /**
@@ -142,16 +139,6 @@ final class Check {
    */
   CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
     this.doubted = doubted;
-    return compare(held, audited)
-        .thenCompose(
-            confirmed ->
-                shift.isPassed()
-                    ? proposeInTurn(List.of(new UpstreamCommand.SetShift(source, false)))
-                        .thenApply(_ -> confirmed)
-                    : completedFuture(confirmed));
-  }
-
-  private CompletableFuture<Boolean> compare(@Nullable Rr held, boolean audited) {
     if (held == null) {
       return newestFirst(source)
           .thenCompose(
@@ -160,15 +147,15 @@ final class Check {
                 return takeWhole();
               });
     }
-    return ask(source, shift.toTheirs(held))
+    return ask(source, held)
         .thenComposeAsync(
             offer -> {
               primary = offer.from();
-              doubted |= offer.doubtful();
-              Rr theirs = shift.toOurs(offer.soa());
+              this.doubted |= offer.doubtful();
+              Rr theirs = offer.soa();
               boolean same = isSame(Serials.of(theirs), Serials.of(held));
               boolean equal = same && Arrays.equals(theirs.data(), held.data());
-              if (doubted || (!equal && (same || source.catalog()))) {
+              if (this.doubted || (!equal && (same || source.catalog()))) {
                 return takeWhole();
               }
               Supplier<CompletableFuture<Boolean>> usual =
@@ -234,7 +221,7 @@ final class Check {
             steps -> {
               if (steps == Steps.FAILED && firstTry) {
                 return offers
-                    .ask(source, shift.toTheirs(held))
+                    .ask(source, held)
                     .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
               }
               return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
@@ -463,7 +450,7 @@ final class Check {
 
   /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */
   private CompletableFuture<Result> changesAfter(Rr held, UnaryOperator<TransferReader> aim) {
-    Message query = SoaQueries.ixfr(client, shift.toTheirs(held));
+    Message query = SoaQueries.ixfr(client, held);
     AtomicReference<@Nullable Stuck> stuck = new AtomicReference<>();
     return failover
         .ask(
@@ -475,7 +462,6 @@ final class Check {
                       (_, failure) -> {
                         if (failure != null
                             && reader.isIncremental()
-                            && !(Failures.cause(failure) instanceof Behind)
                             && !isRefusal(failure, Refusal.Reason.INVALID)) {
                           stuck.set(new Stuck(failure));
                         }
@@ -491,7 +477,7 @@ final class Check {
 
   private TransferReader reader(Source zone, OptionalInt from) {
     heap.release();
-    return new TransferReader(zone.apex(), from, heap, replica.background()).shiftedBy(shift);
+    return new TransferReader(zone.apex(), from, heap, replica.background());
   }
 
   private CompletableFuture<Result> read(Server address, Message query, TransferReader reader) {
@@ -507,11 +493,8 @@ final class Check {
           .thenComposeAsync(
               members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
     }
-    if (upstream.zones.needsShift(theirs)) {
-      return beginShift();
-    }
     Zone ours = upstream.zones.get(apex);
-    String objection = upstream.zones.objection(theirs);
+    String objection = ours == null ? upstream.zones.objection(theirs) : null;
     if (objection != null) {
       throw new Behind(objection);
     }
@@ -531,16 +514,6 @@ final class Check {
                         && serial(theirs) != serial(requireNonNull(ours))
                     ? stage(ours, theirs, true)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<Boolean> beginShift() {
-    return proposeInTurn(List.of(new UpstreamCommand.SetShift(source, true)))
-        .thenComposeAsync(
-            _ -> {
-              shift = upstream.zones.shift(apex);
-              return takeWhole();
-            },
-            replica.loop());
   }
 
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {

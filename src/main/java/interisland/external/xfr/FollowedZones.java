@@ -19,7 +19,6 @@ import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
-import interisland.zone.Admission;
 import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
@@ -149,7 +148,6 @@ final class FollowedZones {
           || !Objects.equals(old.primary().key(), source.primary().key())
           || !Objects.equals(old.member(), source.member())) {
         unchecked.put(source.apex(), true);
-        primaries.setShifted(source.apex(), false);
       }
       // Before `resume`, the order is taken to repeat a forgotten one, after which no ceiling bound
       // the zone.
@@ -198,7 +196,6 @@ final class FollowedZones {
       lastUpdates.reassess(zone);
       setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
     }
-    primaries.setShifted(apex, false);
     settle(apex);
   }
 
@@ -234,33 +231,6 @@ final class FollowedZones {
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.info().withheld()) {
       primaries.noteShown(apex, serial);
-    }
-  }
-
-  /** A restored zone's shift cannot end yet, as the lost life may have shifted any serial. */
-  Shift shift(Name apex) {
-    Zone zone = get(apex);
-    return new Shift(
-        primaries.shift(apex),
-        zone == null || awaitsComparison(apex)
-            ? OptionalInt.empty()
-            : OptionalInt.of(Serials.of(requireNonNull(zone.soa()))));
-  }
-
-  boolean isShifted(Name apex) {
-    return primaries.shift(apex) != 0;
-  }
-
-  boolean needsShift(Zone copy) {
-    return !Admission.isSigned(copy)
-        && primaries.needsShift(copy.apex(), Serials.of(requireNonNull(copy.soa())));
-  }
-
-  void setShifted(Name apex, boolean shifted) {
-    if (shifted) {
-      primaries.setShifted(apex, true);
-    } else {
-      primaries.takeAsTheyAre(apex);
     }
   }
 
@@ -406,7 +376,7 @@ final class FollowedZones {
   void takeAnySerial(Name apex) {
     unchecked.put(apex, true);
     rewound.put(apex, true);
-    primaries.takeAsTheyAre(apex);
+    primaries.forgetShown(apex);
   }
 
   /**

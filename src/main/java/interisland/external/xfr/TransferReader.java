@@ -86,7 +86,6 @@ final class TransferReader {
   private boolean cutShort;
   private long keptBytes;
   private @Nullable Goal goal;
-  private Shift shift = Shift.NONE;
   private boolean backwards;
   private @Nullable EarlierVersion earlier;
   private long gained;
@@ -109,12 +108,6 @@ final class TransferReader {
    */
   TransferReader towards(@Nullable Goal end) {
     goal = end;
-    return this;
-  }
-
-  /** Call it before reading. */
-  TransferReader shiftedBy(Shift by) {
-    shift = by;
     return this;
   }
 
@@ -162,12 +155,11 @@ final class TransferReader {
     return requireNonNull(result);
   }
 
-  private void read(Rr theirs) {
-    boolean isSoa = theirs.type() == Type.SOA;
+  private void read(Rr record) {
+    boolean isSoa = record.type() == Type.SOA;
     if (isSoa) {
-      ZoneRules.checkSoa(apex, theirs);
+      ZoneRules.checkSoa(apex, record);
     }
-    Rr record = shift.toOurs(theirs);
     if (result != null) {
       throw unsound("records follow the closing SOA");
     } else if (opening == null) {

@@ -305,10 +305,6 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case RemoveSecondary remove -> secondaries.remove(remove.address());
       case Notified notified -> notified.zones().forEach(this::makeDue);
       case UpstreamCommand.CheckAll _ -> allDue.run();
-      case UpstreamCommand.SetShift(Source source, boolean shifted) -> {
-        requireCurrent(source);
-        zones.setShifted(source.apex(), shifted);
-      }
       case UpstreamCommand.HadFollowed had -> had.serials().forEach(zones::hadFollowed);
       case Install install -> install(install.source(), () -> zones.install(install));
       case UpstreamCommand.CopyPart part -> {
@@ -424,9 +420,6 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       } else if (source.catalog()
           ? patterns.contains(new ZonePattern(apex)) && suffixes.setUnread(apex, false)
           : zones.showUnconfirmed(apex)) {
-        rewound.add(apex);
-      } else if (patterns.contains(new ZonePattern(apex)) && zones.isShifted(apex)) {
-        zones.takeAnySerial(apex);
         rewound.add(apex);
       }
     }

@@ -46,9 +46,6 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** Passes to the leader the NOTIFYs that a gateway took. */
   record Notified(List<Name> zones) implements UpstreamCommand {}
 
-  /** Begins a {@link Shift}, or ends one that the primary has passed. */
-  record SetShift(Source source, boolean shifted) implements UpstreamCommand {}
-
   /** The serials that followed zones had in a data folder which a restore replaced. */
   record HadFollowed(SortedMap<Name, Integer> serials) implements UpstreamCommand {}
 

@@ -33,13 +33,6 @@ final class ApexSerials {
     }
   }
 
-  /** The serials that a leap passed over. No change of the records stands behind them. */
-  record Gap(int from, int to) {
-    int size() {
-      return to - from;
-    }
-  }
-
   /**
    * The apex's bounds, or null if the island has never set any. {@link IslandSerials#unknown} then
    * applies.
@@ -80,12 +73,6 @@ final class ApexSerials {
   /** The serial that a primary had reached in a replaced folder, until it is reached again. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   @Nullable Integer followedTo;
-
-  /** The zone's last leap, until a primary has passed it. */
-  @Nullable Gap gap;
-
-  /** Whether the primary's serials are raised by the gap. See {@link PrimarySerials}. */
-  boolean shifted;
 
   @Nullable Restored restored;
   @Nullable Reused reused;
@@ -145,20 +132,11 @@ final class ApexSerials {
     }
   }
 
-  /** Notes a leap. It adds to the last one, if the island has numbered no change since. */
-  void noteLeap(int from, int to) {
-    if (from != to) {
-      int start = gap != null && (shifted || gap.to == from) ? from - gap.size() : from;
-      gap = Serials.isNewer(to, start) ? new Gap(start, to) : null;
-    }
-  }
-
-  /** The zone begins, or its primary has confirmed it. Only a shift still needs the gap. */
+  /** The zone begins, or its primary has confirmed it. */
   void settle() {
     unbounded = false;
     numberedLast = false;
     followedTo = null;
-    gap = shifted ? gap : null;
   }
 
   /** The zone has reached its floor, or the operator has let it off. */

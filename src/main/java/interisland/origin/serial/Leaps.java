@@ -124,8 +124,6 @@ public final class Leaps {
       } else {
         next = line.serial(target);
         record.line = line.countedFrom(target);
-        // The records are the backup's, so a primary at the folder's serial is one step on.
-        record.noteLeap(record.inFolder == null ? serial : record.inFolder - 1, next);
         record.hold = null;
       }
     }
@@ -193,7 +191,6 @@ public final class Leaps {
           zone.apex(),
           record -> {
             record.restored = new Restored(state.epoch(), null, serialOf(zone));
-            record.noteLeap(serialOf(zone) - leap, serialOf(zone));
             record.sentWhole = true;
           });
     }
@@ -241,7 +238,6 @@ public final class Leaps {
           long target = line.height(serialOf(zone)) + leap;
           record.line = line.skippingTo(target, now).countedFrom(target);
           record.release();
-          record.noteLeap(serialOf(zone), serialOf(zone) + leap);
         });
   }
 

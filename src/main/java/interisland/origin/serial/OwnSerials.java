@@ -227,7 +227,6 @@ public final class OwnSerials {
       record.line = line.countedFrom(height);
       record.sentWhole |= height < line.floor();
     }
-    record.shifted = false;
     record.release();
     last.ifPresent(shown -> record.noteReuse(serial, shown));
     return open(apex, record);
@@ -297,7 +296,6 @@ public final class OwnSerials {
         && (shown == null || shown.serial() != serial)) {
       Line line = requireNonNull(record.line);
       record.line = line.withFloor(line.reached(serial));
-      record.gap = null;
       record.write(store, zone.apex());
       install(Ledger.Copy.of(zone).withSerial(known - 1), zone.info(), zone.head().sequence() + 1);
     }
@@ -323,10 +321,7 @@ public final class OwnSerials {
   /** A primary, or the operator in its place, has said that a followed zone is current. */
   public void confirmed(Name apex) {
     ApexSerials record = ApexSerials.read(store, apex);
-    if (record.unbounded
-        || record.numberedLast
-        || record.followedTo != null
-        || (record.gap != null && !record.shifted)) {
+    if (record.unbounded || record.numberedLast || record.followedTo != null) {
       record.settle();
       record.write(store, apex);
     }
@@ -366,7 +361,6 @@ public final class OwnSerials {
       record.hold = Hold.AWAITS_SIGNER;
     } else {
       record.release();
-      record.noteLeap(serial, serial + (int) leap);
       moveOn(apex, serial + (int) leap);
     }
     record.write(store, apex);

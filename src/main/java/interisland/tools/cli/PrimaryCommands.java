@@ -124,7 +124,7 @@ final class PrimaryCommands {
           + " is no longer followed"
           + (drop ? ", or served." : ". What was copied stays.")
           + (result.has("raised_to")
-              ? "\nThis island was once restored, so its serial is now %s. If it follows a primary again, its serials stay as far above that primary's."
+              ? "\nThis island was once restored, so its serial is now %s. To follow a primary again, first raise the serial there above that."
                   .formatted(result.path("raised_to"))
               : "");
     }
