@@ -494,7 +494,7 @@ final class Check {
               members -> enrol(requireNonNull(theirs.soa()), members), replica.loop());
     }
     Zone ours = upstream.zones.get(apex);
-    String objection = ours == null ? upstream.zones.objection(theirs) : null;
+    String objection = upstream.zones.objection(theirs);
     if (objection != null) {
       throw new Behind(objection);
     }
