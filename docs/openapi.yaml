@@ -478,6 +478,7 @@ paths:
                   due: {type: boolean, description: "Whether anything waits."}
                   suffixes: {type: array, items: {type: string}}
                   zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}, local: {type: boolean}, no_updates: {type: boolean}}}}
+                  awaits_first_site: {type: boolean, description: "Whether absent names miss until a neighbour is heard, or until no_wait."}
                   left_out: {type: array, items: {type: string}, description: "Those of the suffixes that only their own name resumes."}
                   answering: {type: array, items: {type: string}, description: "Those of the suffixes that answer here, and wait only to be published."}
                   hidden: {type: array, items: {type: string}}
@@ -507,6 +508,7 @@ paths:
                 type: object
                 properties:
                   resumed: {type: array, items: {type: string}}
+                  awaits_first_site: {type: boolean, description: "Whether absent names miss until a neighbour is heard, or until no_wait."}
                   deferred: {type: boolean, description: "Whether the zones are published only once the alarm `awaits-joins` has cleared."}
                   waiting: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}

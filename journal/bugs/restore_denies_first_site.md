@@ -11,8 +11,8 @@ Waiting for all neighbours would let one dead party keep every typo pending. Dou
 
 **Test.** `UnknownSitesTest.aForgottenFirstSiteIsNotDeniedBeforeANeighbourOrTheOperatorSpeaks`.
 
-**Cost.** At every restored authority, absent names get tickets for a round trip, or through a blackout until the order that the alarm names.
+**Cost.** At a restored authority whose folders are lost, absent names get tickets for a round trip, or through a blackout until the order that the alarm names.
 
 **What is left.** The first neighbour may have missed the join, and a wildcard answers for the site meanwhile. After `--no-wait`, other islands' whole replicas deny a forgotten site that neither the operator nor a replaced folder names. E20 has that order publish at once.
 
-**A changed check.** Seed 6 then broke `P5_LOCAL_NAMES_AT_ONCE`, which allows no miss even of an absent name. The simulated operator now gives the order that the alarm asks for.
+**A changed check.** Seed 6 then broke `P5_LOCAL_NAMES_AT_ONCE`, which allows no miss even of an absent name. See [what came of that](restored_authority_breaks_search_list_in_blackout.md).

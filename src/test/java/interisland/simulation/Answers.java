@@ -43,6 +43,11 @@ final class Answers {
     saved.merge(version.zone, version, Answers::newer);
   }
 
+  /** The oldest version from which a lookup that begins now may be answered. */
+  Version oldestAllowed(ZoneModel zone) {
+    return newer(shown.getOrDefault(zone, zone.first()), saved.getOrDefault(zone, zone.first()));
+  }
+
   void judge(Machine by, Before before, Question question, Reply reply) {
     Supplier<String> what = () -> by + " answered " + question + " with " + reply;
     if (reply.status() == Status.MISS) {

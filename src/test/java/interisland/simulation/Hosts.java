@@ -29,6 +29,7 @@ final class Hosts {
   final TicketHolders holders;
   long timed;
   BooleanSupplier awaitsResume = () -> false;
+  BooleanSupplier inDoubt = () -> false;
   private final Workload workload;
   private final Referee referee;
   private final RandomGenerator random;
@@ -89,12 +90,16 @@ final class Hosts {
 
   /**
    * Asks for one of the island's own names, which a machine that is obliged must answer in time.
-   * Until `resume` that name is a miss, which a full disk may refuse, but just as promptly.
+   * Until `resume` that name is a miss, which a full disk may refuse, but just as promptly. So is
+   * an absent name while the island may have forgotten a first site.
    */
   void askLocal(Machine machine, BooleanSupplier obliged) {
-    Question question = new Question(workload.host(workload.pick(own).apex), Type.A, false);
+    ZoneModel zone = workload.pick(own);
+    Question question = new Question(workload.host(zone.apex), Type.A, false);
     List<Reply> got = new ArrayList<>();
-    boolean mayMiss = awaitsResume.getAsBoolean();
+    boolean shut = awaitsResume.getAsBoolean();
+    boolean doubts = inDoubt.getAsBoolean();
+    ZoneModel.Version oldest = answers.oldestAllowed(zone);
     AtomicBoolean refusedByDisk = new AtomicBoolean();
     askDns(
         machine, question, got::add, () -> refusedByDisk.set(availability.lacksOnlyRoom(machine)));
@@ -103,6 +108,7 @@ final class Hosts {
         () -> {
           if (obliged.getAsBoolean()) {
             timed++;
+            boolean mayMiss = shut || (doubts && zone.hasLacked(question.name(), oldest));
             referee.require(
                 got.isEmpty()
                     ? mayMiss && refusedByDisk.get()

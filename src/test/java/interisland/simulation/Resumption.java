@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 final class Resumption {
   private static final long LOOK_MS = 50;
   private static final int LONGEST_WAIT_MS = 3000;
+  private static final int NO_WAIT_AFTER_MS = 10_000;
 
   /** An island that was restored, and has yet to show that it has resumed. */
   private static final class Shut {
@@ -39,6 +40,9 @@ final class Resumption {
   private final World world;
   private final Map<Site, Shut> shut = new LinkedHashMap<>();
 
+  /** The last restore of each island that may still suspect a forgotten first site. */
+  private final Map<Site, Shut> doubting = new LinkedHashMap<>();
+
   Resumption(Trial trial) {
     this.trial = trial;
     world = trial.world;
@@ -50,7 +54,37 @@ final class Resumption {
       world.outside.schedule(LOOK_MS, this::look);
     }
     long waitMs = world.random.nextBoolean() ? 0 : world.random.nextInt(LONGEST_WAIT_MS);
-    shut.put(site, new Shut(world.now(), world.millis() + waitMs));
+    Shut state = new Shut(world.now(), world.millis() + waitMs);
+    shut.put(site, state);
+    doubting.put(site, state);
+    watchDoubt(site, state, waitMs == 0 ? Long.MAX_VALUE : state.dueAtMs + NO_WAIT_AFTER_MS);
+  }
+
+  /** Whether names that the island's zones lack may miss. */
+  boolean isInDoubt(Site site) {
+    return doubting.containsKey(site);
+  }
+
+  /** Half of the operators give `--no-wait`, and late. No story adds a site. */
+  private void watchDoubt(Site site, Shut state, long noWaitAtMs) {
+    if (!state.equals(doubting.get(site))) {
+      return;
+    }
+    world.outside.schedule(LOOK_MS, () -> watchDoubt(site, state, noWaitAtMs));
+    Machine leader = state.done ? site.leader().filter(Machine::serves).orElse(null) : null;
+    if (leader == null) {
+      return;
+    }
+    var island = leader.gateway().island();
+    if (!island.directory().awaitsFirstSite()) {
+      trial.referee.expect(
+          leader,
+          leader.gateway().fence().readAtLeast(island.state().view().position()),
+          _ -> doubting.remove(site, state));
+    } else if (world.millis() >= noWaitAtMs) {
+      trial.referee.expect(
+          leader, island.state().propose(new DirectoryCommand.NoFirstSite()), _ -> {});
+    }
   }
 
   /** Whether the island's own names may miss. */
@@ -81,11 +115,7 @@ final class Resumption {
       return;
     }
     var island = leader.gateway().island();
-    if (state.ordered && island.directory().mayLackSites() && !island.directory().awaitsJoins()) {
-      // The alarm asks for --no-wait, and no story adds a site.
-      var word = new DirectoryCommand.NoFirstSite();
-      trial.referee.expect(leader, island.state().propose(word), _ -> {});
-    } else if (state.ordered && !island.suffixes().isResumeDue()) {
+    if (state.ordered && !island.suffixes().isResumeDue()) {
       trial.referee.expect(
           leader,
           leader.gateway().fence().readAtLeast(island.state().view().position()),

@@ -79,6 +79,7 @@ final class Trial {
       its.holders.shown = () -> faults.promised(site);
       its.holders.namesMayGo = () -> requests.namesMayGo;
       its.awaitsResume = () -> resumption.isAwaited(site);
+      its.inDoubt = () -> resumption.isInDoubt(site);
       hosts.put(site, its);
       agreements.add(new Agreement(site, referee));
       if (seed % 4 == 1) {

@@ -23,6 +23,8 @@ import interisland.node.config.Scenario;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
+import interisland.node.gateway.Restoration;
+import interisland.node.gateway.Roster;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -313,6 +315,43 @@ class UnknownSitesTest {
         .isTrue();
     assertThat(status("hq", "www.late.hq.")).isEqualTo(operator ? Status.NXDOMAIN : Status.MISS);
     assertThat(alarms("hq")).doesNotContain("awaits-joins");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false, NXDOMAIN", "2, false, NXDOMAIN", "1, false, MISS", "3, true, MISS"})
+  void foldersEndTheDoubtOnlyIfTheySurelyShowNoSite(int read, boolean joined, Status expected) {
+    blueprint.island(sketch("hq", 3, "hq.")).island(sketch("depot", 1, "depot."));
+    link(blueprint, "hq", "depot");
+    world = new World(blueprint, 1).start();
+    world.run(10 * SECOND);
+    Path backup = backUp("hq");
+    long epoch = island("hq").state().epoch();
+    if (joined) {
+      join("late", "late.hq.");
+    }
+    world.space.cutOff("hq", true);
+    Site site = world.site("hq");
+    site.machines().forEach(Machine::kill);
+    var folders =
+        site.machines().stream()
+            .limit(read)
+            .map(machine -> Restoration.salvage("hq", machine.disk, CheapCurves.INSTANCE))
+            .toList();
+    assertThat(Roster.last(folders, epoch, Long.MAX_VALUE)).as("before the backup").isEmpty();
+    assertThat(Roster.last(folders, epoch - 1, 0)).as("of another history").isEmpty();
+    var roster = Roster.last(folders, epoch, 0);
+
+    var _ = site.restoreClosed(backup, site.machines(), 1000, Map.of());
+    site.resume();
+    long heir = island("hq").state().epoch();
+    var _ =
+        site.leader()
+            .orElseThrow()
+            .gateway()
+            .recall(roster.map(last -> last.leftTo(heir)).orElse(List.of()));
+    world.run(5 * SECOND);
+
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(expected);
   }
 
   @Test

@@ -99,6 +99,11 @@ final class ZoneModel {
     append(Serials.of(soa), 0, List.of(), records);
   }
 
+  /** Whether the name is absent from this version or a later one. */
+  boolean hasLacked(Name name, Version since) {
+    return versions.stream().anyMatch(each -> each.rank >= since.rank && !each.exists(name));
+  }
+
   Version head() {
     return versions.getLast();
   }

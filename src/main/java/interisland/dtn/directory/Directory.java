@@ -175,7 +175,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
 
   /** Whether it {@link #awaitsJoins}, or may have forgotten its first site. */
   public boolean mayLackSites() {
-    return awaitsJoins() || gossip().joins.isFirstAwaited();
+    return awaitsJoins() || awaitsFirstSite();
+  }
+
+  /** Whether its backup shows no fleet, but a first site may have joined since. */
+  public boolean awaitsFirstSite() {
+    return gossip().joins.isFirstAwaited();
   }
 
   /** The names directly below which sites may have suffixes that nothing else here shows. */

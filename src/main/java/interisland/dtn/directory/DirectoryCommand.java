@@ -53,6 +53,9 @@ public sealed interface DirectoryCommand extends Command<Boolean> {
   /** The leader's: sends all statements to these silent neighbours, which may have lost them. */
   record Remind(List<String> parties) implements DirectoryCommand {}
 
-  /** An operator's word that a restored island with no fleet has forgotten no site. */
+  /**
+   * The word of an operator or a data folder that a restored island with no fleet has forgotten no
+   * site.
+   */
   record NoFirstSite() implements DirectoryCommand {}
 }

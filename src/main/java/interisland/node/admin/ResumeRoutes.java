@@ -34,6 +34,7 @@ public final class ResumeRoutes implements RouteGroup {
    * What waits for the order.
    *
    * @param due whether anything does. An island with no suffix waits too
+   * @param awaitsFirstSite whether absent names miss, since a first site may be forgotten
    * @param leftOut those of the suffixes that only their own name resumes
    * @param answering those of the suffixes that answer here, and wait only to be published
    * @param primaries the zones and catalogs that would be followed again
@@ -43,6 +44,7 @@ public final class ResumeRoutes implements RouteGroup {
    */
   record Waiting(
       boolean due,
+      boolean awaitsFirstSite,
       List<Name> suffixes,
       List<Name> leftOut,
       List<Name> answering,
@@ -123,6 +125,8 @@ public final class ResumeRoutes implements RouteGroup {
             resumed,
             "waiting",
             orders.read(island.suffixes()::awaiting),
+            "awaits_first_site",
+            orders.read(island.directory()::awaitsFirstSite),
             "deferred",
             orders.read(() -> island.suffixes().isDeferred(order))));
   }
@@ -161,6 +165,7 @@ public final class ResumeRoutes implements RouteGroup {
     List<ZonePattern> hidden = island.feeds().status().hidden();
     return new Waiting(
         suffixes.isResumeDue(),
+        island.directory().awaitsFirstSite(),
         suffixes.awaiting(),
         suffixes.leftOut(),
         suffixes.awaiting().stream().filter(name -> !suffixes.awaitsOrder(name)).toList(),

@@ -3,6 +3,7 @@ package interisland.node.gateway;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.xfr.UpstreamCommand;
 import interisland.origin.serial.PrimarySerials;
 import interisland.origin.suffixes.SuffixCommand;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a data folder knew when a restore replaced it, and the backup may lack. Members' folders
@@ -19,22 +21,31 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param left see {@link SuffixCommand.Left}
  * @param followed the serials of the zones that followed a primary
+ * @param roster null if the folder may itself have forgotten a site
  */
 public record Recollection(
-    List<ZonePattern> hidden, SortedMap<Name, Long> left, SortedMap<Name, Integer> followed) {
+    List<ZonePattern> hidden,
+    SortedMap<Name, Long> left,
+    SortedMap<Name, Integer> followed,
+    @Nullable Roster roster) {
   private static final int NAMES_A_COMMAND = 500;
   private static final long RETRY_MS = 100;
 
   static Recollection of(Island island) {
+    return new Recollection(
+        island.feeds().status().hidden(),
+        left(island),
+        new PrimarySerials(island.state(), island.ledger()).reached(),
+        island.directory().mayLackSites() ? null : Roster.of(island));
+  }
+
+  static SortedMap<Name, Long> left(Island island) {
     SortedMap<Name, Long> left = new TreeMap<>();
     island.directory().federation().deeds().all().stream()
         .filter(deed -> !deed.holder().equals(island.state().island()))
         .forEach(deed -> left.put(deed.suffix(), deed.generation()));
     island.suffixes().leftOut().forEach(name -> left.put(name, Long.MAX_VALUE));
-    return new Recollection(
-        island.feeds().status().hidden(),
-        left,
-        new PrimarySerials(island.state(), island.ledger()).reached());
+    return left;
   }
 
   /** Ends once the island has heard all of it, however long that takes. Any thread may call. */
@@ -66,7 +77,12 @@ public record Recollection(
     for (Command<?> command : commands) {
       told = told.thenComposeAsync(_ -> island.state().propose(command), island.state().loop());
     }
-    return told;
+    return told.thenComposeAsync(
+        _ ->
+            roster != null && roster.clears(island)
+                ? island.state().propose(new DirectoryCommand.NoFirstSite()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(true),
+        island.state().loop());
   }
 
   private static <T> List<SortedMap<Name, T>> inCommands(SortedMap<Name, T> all) {

@@ -6,6 +6,7 @@ import interisland.node.convert.LastRelease;
 import interisland.node.gateway.Recollection;
 import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
+import interisland.node.gateway.Roster;
 import interisland.node.recovery.BackupFile;
 import interisland.node.recovery.RecollectionFile;
 import interisland.node.recovery.StoppedNode;
@@ -75,12 +76,15 @@ final class RestoreCommand implements Callable<Integer> {
     ReplacedSerials replaced = replacedSerials(configs, folders);
     List<Recollection> known =
         folders.stream().flatMap(each -> Stream.ofNullable(each.recollection())).toList();
+    Optional<Roster> roster = Roster.last(folders, label.epoch(), label.position());
     List<StoppedNode.Renewal> renewals = new ArrayList<>();
     for (NodeConfig config : configs) {
       output.note("Restoring " + config.node() + " in " + config.data());
       try (StoppedNode node = new StoppedNode(config)) {
         RecollectionFile.add(config.data(), known);
-        renewals.add(node.restore(backup, choices, replaced));
+        StoppedNode.Renewal renewal = node.restore(backup, choices, replaced);
+        renewals.add(renewal);
+        roster.ifPresent(last -> RecollectionFile.add(config.data(), last.leftTo(renewal.epoch())));
       }
     }
     StoppedNode.Renewal renewal = renewals.getFirst();

@@ -69,6 +69,18 @@ final class ResumeCommand extends Order {
 
   @Override
   String describe(JsonNode result) {
+    return result.path("awaits_first_site").asBoolean()
+        ? """
+          %s
+
+          A first site may have joined after the backup. So names that this island's zones lack get
+          SERVFAIL, which can stop a host's search list, until a neighbour is heard. If no site has
+          joined, end that with `interisland resume --all --no-wait`."""
+            .formatted(describeSuffixes(result))
+        : describeSuffixes(result);
+  }
+
+  private String describeSuffixes(JsonNode result) {
     if (result.path("deferred").asBoolean()) {
       return """
           The order is saved, and the zones answer here. They are published once this island has heard

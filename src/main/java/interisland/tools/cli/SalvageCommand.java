@@ -5,6 +5,8 @@ import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
 import interisland.node.convert.Launcher;
 import interisland.node.gateway.Restoration;
+import interisland.node.gateway.Roster;
+import interisland.node.recovery.RecollectionFile;
 import interisland.node.recovery.StoppedNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,7 +87,10 @@ final class SalvageCommand implements Callable<Integer> {
             "Nothing was changed. If the other members cannot come back, give --accept-loss.");
         return Main.FAILED;
       }
+      Optional<Roster> roster =
+          Roster.last(List.of(salvaged), salvaged.epoch(), salvaged.position());
       StoppedNode.Renewal renewal = node.carryOn(salvaged, choices);
+      roster.ifPresent(last -> RecollectionFile.add(config.data(), last.leftTo(renewal.epoch())));
       result.putAll(NewEpoch.result(config, renewal));
       output.result(
           result,
