@@ -10,7 +10,10 @@ Run from the root of a checkout. Exits 1 while the fault is there."""
 from known_rig import *
 
 tools("host")
-federation({"earth": ({"earth.": "www A 192.0.2.1", "lab.earth.": ""}, ""), "mars": ({"mars.": ""}, "")}, [("earth", "mars")])
+federation(
+    {"earth": ({"earth.": "www A 192.0.2.1", "lab.earth.": ""}, ""), "mars": ({"mars.": ""}, "")},
+    [("earth", "mars")],
+)
 open("resolv.conf", "w").write(f"nameserver {IPS['earth']}\nsearch lab.earth earth\n")
 must("mount --bind resolv.conf /etc/resolv.conf")  # in the rig's own mount namespace
 assert wait(lambda: "192.0.2.1" in sh("host www"))
@@ -20,4 +23,7 @@ assert restore("earth", "earth.backup", keep_folder=True)
 print(do("earth", "resume --all"))
 if CONTROL:
     print(sh("host www"), do("earth", "resume --all --no-wait"))
-verdict(wait(lambda: "192.0.2.1" in sh("host www"), 10), f"host www: {sh('host www')}; alarms: {alarms('earth')}")
+verdict(
+    wait(lambda: "192.0.2.1" in sh("host www"), 10),
+    f"host www: {sh('host www')}; alarms: {alarms('earth')}",
+)

@@ -28,4 +28,6 @@ assert restore("earth", "earth.backup", keep_folder=True)
 print(*attempt("earth", f"primary add {ZONE} {PRIMARY}"))
 do("earth", "resume --all")
 after = watch("earth", NAME, "A", lambda seen: seen.kind == "NXDOMAIN", 10)
-verdict(after.kind != "NXDOMAIN", f"{NAME} before: {before}; after: {after}; alarms: {alarms('earth')}")
+verdict(
+    after.kind != "NXDOMAIN", f"{NAME} before: {before}; after: {after}; alarms: {alarms('earth')}"
+)
