@@ -52,7 +52,9 @@ notify("earth", CATALOG, FIRST if ONE else SECOND)
 assert wait(lambda: "primary-behind" in alarms("earth"), 30), alarms("earth")
 assert look("earth", NAME).values, "the member went before the order"
 if not CONTROL:
-    print(*attempt("earth", ORDER + " --stale-after 604800"))
+    code, out, _ = attempt("earth", ORDER + " --stale-after 604800")
+    print(code, out)
+    assert code == 0 or "was not copied" in out, out
 seen = watch("mars", NAME, "A", lambda seen: seen.kind == "NXDOMAIN", 15)
 verdict(
     seen.values and "primary-behind" in alarms("earth"),

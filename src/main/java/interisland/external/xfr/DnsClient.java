@@ -152,4 +152,10 @@ public record DnsClient(Dialer dialer, Clock clock) {
       }
     }
   }
+
+  /** Whether the reply was NOTAUTH, with no TSIG error after it. */
+  static boolean lacksZone(Throwable failure) {
+    return Failures.cause(failure) instanceof Refusal refusal
+        && String.valueOf(refusal.getMessage()).endsWith(Rcode.string(Rcode.NOTAUTH));
+  }
 }

@@ -139,8 +139,16 @@ final class Offers {
             both ->
                 both
                     ? completedFuture(better(one.resultNow(), other.resultNow(), held))
-                    : other.isCompletedExceptionally() ? one : other)
+                    : other.isCompletedExceptionally() ? alone(one, other) : alone(other, one))
         .thenApply(this::chosen);
+  }
+
+  /** An address that says that it lacks the zone has been heard, and offers no newer serial. */
+  private static CompletableFuture<Offer> alone(
+      CompletableFuture<Offer> asked, CompletableFuture<Offer> failed) {
+    return DnsClient.lacksZone(failed.exceptionNow())
+        ? asked.thenApply(offer -> new Offer(offer.soa, offer.from, offer.doubtful, null))
+        : asked;
   }
 
   private Offer better(Offer one, Offer other, @Nullable Rr held) {

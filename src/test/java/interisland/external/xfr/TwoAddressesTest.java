@@ -143,6 +143,20 @@ class TwoAddressesTest {
   }
 
   @Test
+  void anAddressThatLacksTheZoneHasRepliedAfterARestore() {
+    follow(1, 1);
+    rig.serve("earth.", 4);
+    restoreWithoutSecond(
+        () -> {
+          rig.dialer.deadHost = "";
+          rig.dialer.scripts.put(
+              SECOND.host(),
+              request -> List.of(ScriptedDialer.reply(request, Rcode.NOTAUTH, List.of())));
+        });
+    assertThat(rig.serial()).isEqualTo(4);
+  }
+
+  @Test
   void addressesThatRefuseQueriesAreHeardAfterARestore() {
     follow(1, 1);
     second.serve("earth.", 4);

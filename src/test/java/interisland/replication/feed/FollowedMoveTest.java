@@ -294,6 +294,19 @@ class FollowedMoveTest {
   }
 
   @Test
+  void namesThatAWildcardAboveAnswersAreServedUntilThen() {
+    earth.change("earth.", List.of(), "*.earth. 60 IN A 10.0.0.1");
+    follow(earth, DEPOT);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
+  }
+
+  @Test
+  void noZoneIsAwaitedBelowADname() {
+    earth.change("earth.", List.of(), "apps.earth. 60 IN DNAME new.earth.");
+    assertThat(earth.feeds.followedPlaces().mayReserve(Name.of("shop.apps.earth."))).isFalse();
+  }
+
+  @Test
   void namesThatTheZoneAboveHasAreServedUntilThen() {
     earth.change("earth.", List.of(), "gate.depot.earth. 60 IN A 10.0.0.1");
     follow(earth, DEPOT);

@@ -46,7 +46,20 @@ public record Arrivals(
     Zone above = context.editor().snapshot().enclosing(apex);
     return above != null
         && tenures.get().isCurrent(above)
-        && (!above.whole() || (above.exists(apex) && !Admission.has(above.at(apex), Type.NS)));
+        && (!above.whole() || answers(above, apex));
+  }
+
+  /** Whether a zone has a name that it does not delegate, or a wildcard or a DNAME for it. */
+  private static boolean answers(Zone zone, Name name) {
+    if (zone.exists(name)) {
+      return !Admission.has(zone.at(name), Type.NS);
+    }
+    Name encloser = name;
+    while (!encloser.equals(zone.apex()) && !zone.exists(encloser)) {
+      encloser = encloser.parent();
+    }
+    Name wildcard = Name.of(encloser.equals(Name.ROOT) ? "*." : "*." + encloser);
+    return Admission.has(zone.at(encloser), Type.DNAME) || zone.exists(wildcard);
   }
 
   @Override

@@ -1,0 +1,15 @@
+# A failed first copy took names from the zone above
+
+Script: `failed_first_copy_takes_wildcard_names`, in checks/known. Found by the independent check of the fixes for primaries.
+
+**How it showed.** Names that the zone above answered by a wildcard or a DNAME missed on every island.
+
+**Cause.** `Arrivals.isServedAbove` asked only whether the apex exists.
+
+**Fix.** It also looks for a wildcard or a DNAME at the closest encloser.
+
+**Tests.** In `FollowedMoveTest`: `namesThatAWildcardAboveAnswersAreServedUntilThen` and `noZoneIsAwaitedBelowADname`.
+
+**Cost.** The zone above answers for those names until the copy comes, as in 0.5.0.
+
+**What is left.** Names that the zone above gains after the failure miss until the copy or `primary remove`. The script shows that by default. The wait was kept, since the bug that it ended was a wrong denial.
