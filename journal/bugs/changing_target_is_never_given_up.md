@@ -11,3 +11,7 @@ Script: `changing_target_is_never_given_up`. It has no id. Found by the independ
 **Test.** `OutsideTest.aFailingSuccessorIsGivenUpThoughItsOtherRecordsKeepChanging`, for a new and a held target. Both cases were seen to fail without the fix.
 
 **Cost.** None. It saves a log entry for each such change.
+
+## What an independent check then tried
+
+An independent check ran the script, and hosts got the new target after 25 s. By reading, the new command depends only on replicated state. It tried no other input.

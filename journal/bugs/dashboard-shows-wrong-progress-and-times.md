@@ -14,3 +14,7 @@ It has no script and no id. Found by the independent check of 0.5.0's dashboard,
 **Cost.** One more call for each lookup in the box.
 
 **What is left.** Only the leader knows when a link last carried a bare sign of life, so a follower's tables can give an earlier time than the leader's alarm.
+
+## What an independent check then tried
+
+An independent check read the page in Chromium at the start of a cut, in its middle and after the drain. The tile said Waiting, Silent and Open in turn, and the backlog's words were right each time. It did not try the lookup box, or the page during the drain.

@@ -11,3 +11,7 @@ It has no script. Found by the listing of known bugs (KW16 a).
 **Tests.** `CeilingsTest.backupsOnEitherSideOfAFailedSupersedePassEachOther` and `VoidBackupsIT.aSupersedeWhoseBackupFailsTakesItsCeilingsBack`.
 
 **Cost.** One more call. A command that is killed takes nothing back (`@KnownBug` "killed-supersede"). After an hour `serial-ceiling` asks for it again.
+
+## What an independent check then tried
+
+An independent check made a `backup --supersede` that asked for serial 1,000 million fail on a full disk. A restore from the next plain backup began near 100 million, so the new ceilings had been taken back.

@@ -27,3 +27,7 @@ A peer that has run all along could say so, but a report has no field for it, an
 `ClockTest.aFastClockBesideOnePeerDatesNoCommandAndHoldsUpNoQuery` fails without either. Its own view, and so HTTP and `/healthz`, still take 5 s. Answering by the later clock was not chosen, since it brings back K36.
 
 **An independent check of the first fix reports:** "On real processes a gateway with a fast clock answered as soon as its status showed it had joined, against over 3.5 s later before the fix and beside a gateway of 0.3.0. In 16 restarts and outages of three and five gateways with a minority of wrong clocks, the restarted fast gateways and, after outages, those with right clocks gave the right age from their first answer."
+
+## What an independent check then tried
+
+An independent check killed three real gateways under updates and started two, one with its clock three days ahead. That one answered DNS after 2.3 s, and passed `/healthz` after 7.2 s. No reader saw an older serial then, or in later restarts. When the leader died just after such a gateway had started, updates stopped for 6 to 7 s, as in 0.5.0, while lookups went on.

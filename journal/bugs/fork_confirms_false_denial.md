@@ -11,3 +11,7 @@ Script: `fork_confirms_false_denial`. It has no id. Found by the independent che
 **Test.** `BranchesTest.aForkedReplicaIsConfirmedByNoReplyUntilItIsAdopted`, seen to fail without the fix.
 
 **Cost.** Such a ticket waits for `adopt`.
+
+## What an independent check then tried
+
+An independent check ran the script: the ticket waited for `adopt`, and then gave the address. A confirmation in another zone of the same origin, which had not forked, was answered during the fork.

@@ -13,3 +13,7 @@ We thought of sparing the seams from before the fork by asking whether the repli
 **Test.** `BranchesTest.aForkedParentDoesNotDenyTheNamesThatWereMergedIntoIt`, seen to fail without the fix.
 
 **Cost.** From a fork until its adoption, names below any cut that the zone has absorbed miss, even if that was before the fork.
+
+## What an independent check then tried
+
+An independent check ran the script, and saw no denial in 30 lookups. It then merged a child before the fork. That child's name missed in 20 of 20 lookups, while the alarm said that the zone was served as it was: `fork_hides_names_merged_long_before`.

@@ -23,3 +23,9 @@ A folder that is founded within 20 s of the epoch waits only until those 20 s ar
 **Cost.** An island that is formed or restored by hand, with a machine missing, serves nothing until `vouch`. One that a script forms waits up to 20 s.
 
 **What is left.** A wrong `vouch`, or a new machine whose clock shows a time within 20 s of the epoch. The mark is written just after the founding, so a `form` or `restore` that is killed in between, and not repeated, leaves none.
+
+## What an independent check then tried
+
+An independent check restored three real gateways one by one with the third missing: `first-start` was raised, `vouch` ended it, the third joined later, and no serial went back. A member that first started after another had been replaced took a checkpoint and served.
+But where two had served and one of them died, the third's first start made no majority, as it did in 0.5.0 (`late_member_is_no_spare`).
+And a member that started once without its data disk counted as heard, so one that was formed again showed an older serial with no `vouch` (`empty_peer_ends_first_start`).

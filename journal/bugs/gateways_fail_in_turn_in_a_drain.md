@@ -45,3 +45,7 @@ In `Elections`, a returning voter stands 120 ms after the others.
 | d66f0c0f | 0.05, 0.10, 0.31 | 10.8, 12.4, 14.7 | 6,426; 4,118; 5,539 |
 
 **Not tried.** Rehearsing lookups before a start ends, a lower priority for the worker while it can only refuse, and promoting a start's objects at their first collection.
+
+## What an independent check then tried
+
+An independent check killed the leader of a real island four times just after a follower had returned, once with 3,000 lookups a second at that follower. Each death cost one term, and no reader saw an older serial. The cores were shared and no backlog drained, so lateness was not judged.

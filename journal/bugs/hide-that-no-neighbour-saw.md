@@ -14,3 +14,7 @@ Publishing only the zones that the operator names was weighed too. It would add 
 **Cost.** About 300 bytes for each subscriber at each order, key change and session, for an island that has hidden anything. Subscribers can tell that it has.
 
 **What is left.** An order that never got out, if the folders are lost too (`@KnownBug` "hide-that-never-left"). Neighbours at 0.5 keep nothing, and a backup from before a key rotation cannot open later notes.
+
+## What an independent check then tried
+
+An independent check hid a pattern with `*` that matched no zone, and restored the island without its folder. The pattern came back from a neighbour, and a zone that was then added under it was hidden. Another neighbour, at 0.5.0, went on taking updates after the order, with no alarm. A rebuilding and a key rotation were not tried.

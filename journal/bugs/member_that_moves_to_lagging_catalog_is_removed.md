@@ -11,3 +11,7 @@ Script: `member_that_moves_to_lagging_catalog_is_removed`. Found by the independ
 **Test.** `CatalogTest.anOlderVersionOfAnotherCatalogDoesNotShowThatAMemberIsGone`, also where the newer version was seen and could not be taken.
 
 **Cost.** Removals wait while any other catalog is behind.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script again. The member stayed served on both islands, under `primary-behind`. It tried no other input.

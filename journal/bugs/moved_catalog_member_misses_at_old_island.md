@@ -14,3 +14,7 @@ Script: `moved_catalog_member_misses_at_old_island`. Found by the independent ch
 The script first waited for both alarms of the move back, which now ends by itself before they are seen. It also goes on once the new island follows the zone.
 
 **Cost.** The old island raises `catalog-member-ignored` while its catalog lists the zone, as for any member under another island's suffix.
+
+## What an independent check then tried
+
+An independent check moved a member there, back and there again between two islands that followed its catalog, with no order but the deeds. Each time it resolved on all three islands, and only `catalog-member-ignored` was left at the old one.

@@ -11,3 +11,7 @@ Script: `moved_followed_zone_has_two_contents_at_one_serial`. Found by the indep
 **Tests.** In `FollowedMoveTest`: `otherRecordsAreNotTakenAtTheSerialThatWasHandedOver` and `norAtOneThatAReplicaHasShownHere`.
 
 **Cost.** The zone misses until the serial is raised, or until `rewind`. A digest also tells TTLs apart, so a difference in those alone is refused too.
+
+## What an independent check then tried
+
+An independent check ran the script again, which passed. It also moved zones at an unchanged serial after IXFRs had changed TTLs and used mixed case. None was wrongly refused.

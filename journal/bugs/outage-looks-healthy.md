@@ -20,3 +20,7 @@ An alarm for every stale zone would have been simpler. H4 rules it out, since a 
 `DashboardIT.thePageShowsTroubleFromTheFirstStaleZoneOfACutUntilItsDrainHasEnded` samples every change of the page.
 
 **Cost.** `status` exits with 5 until the drain after an unplanned outage has ended. A former leader keeps its links' alarms for 3 s.
+
+## What an independent check then tried
+
+An independent check cut off three gateways for three days of mission time, killed the leader, and drained 10,000 updates. The page did not say healthy beside the stale zone, and from the first alarm to the drain's end there was always one. With a staleness bound below the light time, `feed-behind` did not clear: `feed_behind_never_clears_for_short_bound`.

@@ -16,3 +16,7 @@ Names that the zone above has itself, or from a resolver, stay there. Otherwise 
 **Cost.** Those names miss, and the zone list changes once more.
 
 **What is left.** The zone above answers until the first check ends, as it did before the order. It also does past 1,000 awaited zones, since each arrival has all their claims worked out again, which for a large catalog would take quadratic time. That bound comes from reading, and was not measured. `soDoThoseOfMoreThanAThousand` is expected to fail, as `many-first-copies-fail`.
+
+## What an independent check then tried
+
+An independent check had seven first copies fail. Their names missed on three islands, also after a kill, until the copy or `primary remove`, and zones below them stayed served. A neighbour on 0.5.0 also missed a catalog's broken member. It found that names which the zone above answers by a wildcard or a DNAME, or gains later, miss too (`failed_first_copy_takes_wildcard_names`), as does the delegation's DS at an island that holds the zone above name by name.

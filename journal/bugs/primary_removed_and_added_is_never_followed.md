@@ -51,3 +51,7 @@ The first and last could be mended. For the second we found no way: with the fol
 **Tests.** `LeapBeforePrimaryTest` has the bug as the expected failure `KW4`, and requires that no serial is made up for a primary's records. The script is in `checks/known` again. It had never given `resume`, so it could not pass. It now does, and also checks the serial.
 
 **What is left.** While such a zone waits under `primary-behind`, it denies the names that it lacks. Letting them miss was not attempted.
+
+## What an independent check then tried
+
+The script passed, and a shift outlasted a restore from a backup that had it. An independent check then found two wrong answers that the shift causes. A restore from a backup before the shift showed serial 6 after 100 million unless both orders were repeated (`restore_forgets_shift`), and a primary that had gone back below the replaced folder's serial was taken with no alarm (`shift_hides_primary_that_went_back`). A shifted zone that moved was not followed at its new island (`shifted_zone_that_moves_is_never_followed`).

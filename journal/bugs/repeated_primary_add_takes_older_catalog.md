@@ -21,3 +21,7 @@ The script first required the repeated order to succeed. That order now reports 
 
 - Members whose removal was held kept the old address and key. They now get the catalog's (`membersWhoseRemovalIsHeldGetTheCatalogsNewAddress`).
 - When most members move to another catalog at once, they are held. That is unchanged: nothing is lost, an alarm says so, and `rewind` passes them on.
+
+## What an independent check then tried
+
+An independent check ran the script again, which passed. It also had 0.5.0 take a catalog, upgraded the gateway while only the lagging address replied, and repeated the order. The older version was refused, the alarm named the silent address, and the member stayed served, also at a neighbour on 0.5.0.

@@ -14,3 +14,7 @@ Members must begin alike, so the restore cannot apply these itself. Printing the
 **Cost.** A folder that is older than the backup can hide again what was published in between. `resume` lists it.
 
 **What is left.** With the folders lost, the island has the same bytes with the move and without it, and `resume` must need no link (`@KnownBug` "KW18" and "KW16"). A folder of 0.5 tells nothing of these. A gateway that starts only after `resume` is too late for all but the hides. Replicas are not held to the folder's serials.
+
+## What an independent check then tried
+
+An independent check moved one zone and hid another after the backup, and then restored twice over the folder in a blackout, with a kill and a restart between. The hide came back, and the moved zone was left out of `resume --all`, with `--no-wait` too. A primary that had gone back was refused if the backup followed it, but taken if `primary add` had to be repeated (`shift_hides_primary_that_went_back`).

@@ -11,3 +11,7 @@ Script: `restore_by_machine_strands_repeated_primary`. Found by the independent 
 **Tests.** `RestorationTest.aRepeatedPrimaryNeedsNoMoreAfterARestoreMachineByMachine` and `aFollowedZoneIsNotTakenOverBelowTheFoldersSerial`.
 
 **Cost.** The first machine also refuses once for a followed zone that has jumped.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The zone answered at its primary's own serial. No other input was tried.

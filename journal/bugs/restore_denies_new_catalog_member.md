@@ -17,3 +17,7 @@ Another island that adopted the epoch meanwhile, and held the parent whole, stil
 ## What an independent check then tried
 
 An independent check restored an island that followed a catalog at BIND, with the primary up and down. Absent, wildcard and delegated names missed until the catalog was read or rewound, and tickets were answered once it was read. Between the reading of the catalog and the copy of a new member, the parent still denied that member's names.
+
+## What an independent check then tried
+
+An independent check restored an island while the primary of a catalog with a forgotten member was down. It raised `awaits-catalog`, its other names answered, the member's names missed, and the neighbour in reach reported no new epoch. When the primary returned the member was copied, the alarm ended, and neighbours of both versions were offered the epoch.

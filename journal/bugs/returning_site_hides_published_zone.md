@@ -13,3 +13,7 @@ Script: `returning_site_hides_published_zone`. Found by the independent check of
 **Cost.** A few bytes in each note.
 
 **What is left.** If the ship is heard first, the zone stays hidden until `publish` (`@KnownBug` "outdated-hide-heard-first"). A later note could publish it, but the operator may by then have seen it hidden, and so not have repeated a still later `hide`.
+
+## What an independent check then tried
+
+An independent check ran the script, and the zone stayed published after the ship returned. By reading, a note outdates only reports of its own epoch. So a `publish` in a later life does not outdate the ship's report if the first backup is restored again.

@@ -15,3 +15,7 @@ At first it got the 409 without `epoch` too. `TicketsTest` showed that to be wro
 **Cost.** That reader gets its earlier answers again.
 
 **What is left.** If the new answers pass the reader's place before its next call, nothing marks that place as old: `rollback-overtakes-a-reader`. A reader sends only a number and an epoch, and a rollback changes neither. The restore that the alarm asks for could send every reader to the start. That has not been tried.
+
+## What an independent check then tried
+
+An independent check ran the script: the reader got one 409, and then every new answer. Another reader, with `epoch`, went round three gateways while answers came and a follower was paused five times. None of its 311 calls got a 409.

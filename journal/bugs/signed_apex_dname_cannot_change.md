@@ -24,3 +24,7 @@ One that was there before the DNAME, or came in an earlier piece, was at first s
 ## What an independent check then tried
 
 An independent check added a signed zone with a DNAME at its apex, and loaded a new target and salt. That was taken. A file with an ordinary name in place of the NSEC3 was refused as it was read, so the trial did not reach the new rule for transactions.
+
+## What an independent check then tried
+
+An independent check added an apex DNAME to zones with an NSEC3PARAM and one other name. It was refused over an ordinary name, a deep name and a wildcard, and taken over an NSEC3's owner or no name. An ordinary name was then refused below it, and the results were the same after a kill.

@@ -11,3 +11,7 @@ A lead from reading the code of 0.5.0. It has no id and no script.
 **Test.** `TlsNetworkTest.aSilentResolverHoldsUpNoConnectionToAPeerThatWasFoundBefore`, which fails without the fix. It was not tried with a real resolver.
 
 **Cost.** A peer that has moved is dialled at its old address for up to 2 s more, and at least once.
+
+## What an independent check then tried
+
+An independent check ran `named_members_change_addresses` on real gateways, which still found each other at their new addresses. A silent resolver was not tried.

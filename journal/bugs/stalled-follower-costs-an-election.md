@@ -12,3 +12,7 @@ A longer stall still costs an election, but has by then used up the second withi
 **Test.** `SlowRefillTest.stallsOfTheOneFollowerThatIsLeftCostNoElection`, which fails without the fix.
 
 **Cost.** A leader that goes deaf to its followers one after the other is replaced up to 0.5 s later.
+
+## What an independent check then tried
+
+An independent check paused the only follower of a real island under updates. Three pauses of 0.6 s kept the term, and one of 1.5 s began a new one.

@@ -11,3 +11,7 @@ Script: `superseded_wrong_folder_lowers_restored_serial`. Found by the independe
 **Tests.** `RestorationTest.theRollCallsOfAnotherLifeVoidNoBackup` and `aFolderThatWasRestoredFromTheBackupCanStillVoidIt`.
 
 **Cost.** Two stored numbers for each restore.
+
+## What an independent check then tried
+
+An independent check read the change and ran the script. The zone began 100 million above the backup's serial. No other input was tried.

@@ -11,3 +11,7 @@ It has no script and no id. Found by the independent check of [an earlier mend](
 **Test.** `KeptUpdatesIT.theUnsignedSourceOfASignedFileDoesNotStripTheSignatures`, seen to fail without the fix.
 
 **Cost.** To stop signing a zone, edit a fresh export or give `--force`.
+
+## What an independent check then tried
+
+An independent check used BIND's signer. The unsigned source was refused, while signing again, a change to NSEC3 and unsigning by a fresh export all worked. A source that still has its export's old signatures is taken if its edit only deleted a host, and the zone then fails `dnssec-verify`: `source_of_resigned_export_breaks_signatures`.

@@ -13,3 +13,7 @@ We first meant to count the start as a pause. Every slow stream of the first ten
 **Test.** `AbandonedCallTest.soAreThoseThatWaitedForTheServerToStart`, seen to fail without the fix.
 
 **Cost.** A slow stream on such a connection has its first batch applied only after 12 MiB, or at its end.
+
+## What an independent check then tried
+
+An independent check sent 12,000 lines to a restarting gateway as soon as its port opened. None was applied when the client closed, and all were when it stayed.

@@ -27,6 +27,10 @@ final class Absences {
   private static final int REMEMBERED_LOOKS = 10;
 
   private final Map<String, Long> shownAt = new HashMap<>();
+
+  /** The mission time since which each origin that is behind has been heard again. */
+  private final Map<String, Long> backAt = new HashMap<>();
+
   private long looks;
 
   /** Takes the whole island's alarms, once for each look. */
@@ -56,6 +60,7 @@ final class Absences {
       long now) {
     Set<String> silent = found.stream().map(Alarm::subject).collect(Collectors.toSet());
     if (silent.containsAll(shownAt.keySet())) {
+      backAt.clear();
       return List.of();
     }
     List<String> behind =
@@ -66,19 +71,29 @@ final class Absences {
             .filter(each -> each.offeredEpoch() == null && lags(each, replicas, now))
             .map(FeedStatus.Origin::origin)
             .toList();
+    backAt
+        .keySet()
+        .removeIf(
+            origin ->
+                silent.contains(origin)
+                    || !(shownAt.containsKey(origin) || behind.contains(origin)));
     behind.forEach(origin -> shownAt.put(origin, looks));
     return behind.stream().map(Absences::alarm).toList();
   }
 
-  /** Whether announced changes are missing, or the last heartbeat is too old to freshen a zone. */
-  private static boolean lags(
-      FeedStatus.Origin feed, Supplier<Stream<ZoneInfo>> replicas, long now) {
+  /**
+   * Whether announced changes are missing, or the last heartbeat is of the outage, and too old to
+   * freshen a zone.
+   */
+  private boolean lags(FeedStatus.Origin feed, Supplier<Stream<ZoneInfo>> replicas, long now) {
+    long since = backAt.computeIfAbsent(feed.origin(), _ -> now);
     return feed.behind().stream().anyMatch(lag -> lag.held() != null && !lag.forked())
         || replicas
             .get()
             .anyMatch(
                 zone ->
                     zone.origin().equals(feed.origin())
+                        && feed.lastHeartbeat() < since
                         && zone.isStaleAt(now - feed.lastHeartbeat()));
   }
 
