@@ -72,7 +72,27 @@ Seed 23 failed on working copies, with directories that never agreed. At 298f62b
 
 The given scripts of mended bugs were deleted from `checks/known`, since tests have taken their place.
 
-Some lines of the README's known issues have no test that is expected to fail. Among them are KW13, KW16, KW27, KW30, KW32, the dashboard's faults, and the cases that were found only by reading.
+## The mends after b7f7baa8
+
+Three independent checks of b7f7baa8 took the core with [a record](promises-at-b7f7baa8.md), the connectors, and a fleet's operation. They found 21 new bugs.
+Eight more each tried a group of mends, and each found a fault that a mend had caused. One mend was undone for that: the shift of a followed zone's serials, for KW4.
+The mends of those faults were tried only briefly, or not at all.
+
+[The checks that were loosened before 0.6](loosened-checks.md) have a table of their own.
+
+| check | change | an independent check found it |
+|---|---|---|
+| `FailedLinkTest`, the simulation's `Requests`, `PartingTest`, `PrimaryBehindIT`, `HiddenZonesIT`, `RestorationTest`, `AstrayTest`, `SmallMachineIT` | They expected the old behaviour or sizes. | as strict, or acceptable |
+| `SmallSiteResigningIT`, `CodingMemoryTest`, `site_added_again_stays_behind`, `replace_ignores_followed_serial`, `removing_the_giver_skips_serials`, `primary_removed_and_added_is_never_followed` | They ask for more. | stricter |
+| `repeated_primary_add_takes_older_catalog`, `moved_catalog_member_misses_at_old_island`, `closed_suffix_holds_other_suffixes` | They follow the mended orders. | as strict |
+| the simulation's `Resumption` and P5 | After two seeds failed, it gave `--no-wait`. It now does so late, and P5 excuses absent names meanwhile. | weaker at first; the present form was not read |
+| `StoredBackupIT`, `StoredFolderIT`, `StoredLabSwitchIT` | They retry `upgrade` on data of 0.5. | justified, but they retry any failure |
+| `StoredLabIT` | It failed once on a closed port, and now waits for data of 0.5 to switch. | not read |
+| `AdoptCommandTest` | One case gives `--accept-loss`. | slightly looser |
+| one case of `ZoneAboveTest` | An absent name misses once before it is refused, which is the cost of KW28's mend. | not read |
+| two cases of `OneFolderTest` | They had expected the bug. | not read |
+
+Some lines of the README's known issues have no test that is expected to fail. Among them are most of KW19, KW29, KC15, KC22, and the cases that were found only by reading.
 
 ## Leads that nobody has tried
 
@@ -84,3 +104,6 @@ Some lines of the README's known issues have no test that is expected to fail. A
 - A sweep of the root zone may briefly drop delegated names whose parent is held whole.
 - A seat that was taken over admits a folder older than a checkpoint that was offered to the other machine (`Seats.claim`).
 - An island that is upgraded while it awaits `resume` may bar a replica only at its next change.
+- `Feeds.Broadcast` does not pass on `hidingChanged`, which `Claims` calls on it.
+- A subscriber whose disks went back, with nothing to send, applied no update for five to ten minutes.
+- Going back twice to one copy may stop a link under `old-epoch`.

@@ -11,3 +11,7 @@ Script: `adopt_at_old_gateway_promises_a_copy`. It has no id. Found by the indep
 **Test.** `AdoptCommandTest.norIsItSaidToKeepACopy`, which fails without the fix.
 
 **Cost.** None.
+
+## What an independent check then tried
+
+An independent check ran the new command against a real gateway of 0.5.0. It said that no copy is kept, and advised an export.

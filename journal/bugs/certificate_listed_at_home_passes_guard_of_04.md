@@ -11,3 +11,7 @@ Script: `checks/mended/certificate_listed_at_home_passes_guard_of_04.py`. Found 
 **Test.** `PeerTrustTest.oneThatNamesNoMemberIsSureOfItsPeersOnlyIfAllAreListed`.
 
 **Cost, and a wrong guess.** A signed certificate that all share, and that names no member, looks the same from one gateway, so it must be replaced first. We thought that it could be listed alone, but the handshake then fails. The guard counts certificates, and cannot tell whether they are the peers'. Only a change to the last 0.4 could.
+
+## What an independent check then tried
+
+An independent check ran the script on three real gateways of 0.4. One that listed only its own certificate did not start, and `check` named the certificate. The case in which all are listed was only read.

@@ -10,3 +10,7 @@ The message names the line, and nothing is lost. The steps in the AF_XDP guide, 
 **Test.** `CheckBeforeSwitchIT`.
 
 **Cost.** A second process, which reads the zone files again by its own rules. A config that is checked away from its data is judged by this version alone.
+
+## What an independent check then tried
+
+An independent check saw `check` refuse a new key on data of 0.4. It still passed the unchanged config of a running gateway of 0.5.0.

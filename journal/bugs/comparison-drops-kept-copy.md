@@ -11,3 +11,7 @@ It has no script or id. It was a lead of the independent check of a fleet's oper
 **Test.** `WholeForOthersTest.butNotACopyOfThemThatWasKeptForGood`, which fails without the fix.
 
 **Cost.** The same names can be kept twice.
+
+## What an independent check then tried
+
+An independent check only read this fix, since no known series of orders shows the fault. The IDs of copies that `adopt` keeps are unchanged, and the new ones depend only on replicated state.

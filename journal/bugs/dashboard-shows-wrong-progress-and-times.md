@@ -11,6 +11,8 @@ It has no script and no id. Found by the independent check of 0.5.0's dashboard,
 | An answer was dated by the browser's clock, and an error not at all. | | The box asks the gateway for the time. | `DashboardIT.theLookupBoxDatesWhatItShowsInMissionTime` |
 | A ticket with a slash gave the web server's own error, again and again. A long name widened a phone's page. | Only 404 counted as final, and the answer did not wrap. | | `oddTicketsGetAPlainMessageAndLongNamesWrap` |
 
+The first four tests were seen to fail on the old scripts. The last two were only seen to pass.
+
 **Cost.** One more call for each lookup in the box.
 
 **What is left.** Only the leader knows when a link last carried a bare sign of life, so a follower's tables can give an earlier time than the leader's alarm.

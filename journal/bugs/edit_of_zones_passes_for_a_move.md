@@ -11,3 +11,7 @@ Script: `edit_of_zones_passes_for_a_move`. Found by the independent check of [th
 **Test.** `ZoneEditsTest.aPathMustKeepItsPlaceInTheSite`.
 
 **Rejected.** Comparing only the paths' zones: a site whose files were deleted after its founding could then not move without an alarm.
+
+## What an independent check then tried
+
+An independent check ran the script, and the edit raised the alarm. On a site that 0.5.0 had formed, neither moving the site nor renaming its folder of zones raised a false one.

@@ -13,3 +13,7 @@ It has no script or id. It was a lead of the independent check of a fleet's oper
 **Cost.** Such a plan is longer on the links, and must be given again later to end a link that the island does not know. Refusing it was no option: a new plan may be the only way to reach the keepers.
 
 **What is left.** By reading, a plan that changes which sites are fastest also changes which are awaited.
+
+## What an independent check then tried
+
+An independent check gave `plan replace` at a real headquarters under `awaits-joins`. Once the join was back, the forgotten site had its link, and its names resolved.

@@ -7,3 +7,7 @@ It was left over from [an earlier fix](config_edits_raise_no_alarm.md), and has 
 **Fix.** It watches the file, and raises `config-ignored` until the federation file is touched too.
 
 **Test.** `MendedConfigTest.aRelayRaisesAnAlarmUntilItsFederationFileIsWrittenToo`.
+
+## What an independent check then tried
+
+An independent check edited the ION plan of a running relay, which raised `config-ignored`. Touching the federation file cleared that, and the relay logged that it took the files.

@@ -15,3 +15,7 @@ Script: `removing_the_giver_skips_serials`. It has no id. Found by the independe
 **Not built.** A taker that was the hub could keep the tail itself. That helps no other taker, and a subscriber drops a removed origin's replica before it could ask.
 
 **What is left.** An authority that is not the taker does not know the followers, and removes the giver unasked: "giver-removed-by-a-third-island" in `PartingTest`. Nor is a removal refused before the taker has published the zone.
+
+## What an independent check then tried
+
+An independent check saw the removal refused, the ship get every serial, and the removal then succeed. With a ship of 0.5.0 the refusal also ended at its return. That ship skipped the serials, as the guide to moving says.

@@ -11,3 +11,7 @@ Script: `site_added_while_joins_are_awaited_cannot_form`. It has no id. Found by
 **Test.** `StandingTest.aRestoredIslandGivesANewSiteNoSuffixUntilItIsResumed`, and `ForgottenJoinsTest` for the witnesses, each of which fails without the fix.
 
 **Cost.** No site can be added before the joins are back, or `resume --no-wait`.
+
+## What an independent check then tried
+
+An independent check saw `site add` refused under `awaits-joins`. It found that the new rule for witnesses causes a fault, `upgrade_ends_wait_for_joins`. A headquarters that 0.5.0 restored stops waiting as soon as it is upgraded, and denies a forgotten site's name. A backup of 0.5.0 that the new version restores is not affected.

@@ -15,3 +15,7 @@ Script: `site_added_while_joins_are_awaited_ousts_another`. It has no id. Found 
 **Why not only refuse.** `site add` [is refused](site_added_while_joins_are_awaited_cannot_form.md) until `resume` takes effect. But `--no-wait` must let work go on, a backup may show no neighbour to wait for, and a join may have missed every keeper. So the range outlasts the alarm.
 
 **What is left.** After `--no-wait`, or with a backup that shows no fleet, an operator can give a new site a forgotten one's very name or suffix. An island that is wrongly formed as new gives low numbers until a neighbour tells it so.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The new site got a high number, and both it and the forgotten site resolved everywhere. A site could also be added after a `resume` of one named suffix. The guard of `party add` was only read.

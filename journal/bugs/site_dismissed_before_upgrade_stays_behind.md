@@ -11,3 +11,7 @@ Script: `site_dismissed_before_upgrade_stays_behind`. It has no id. Found by the
 **Test.** `EarlierDismissalTest`, which fails without the fix.
 
 **Cost.** One message for each such island, which waits if it is away. A site that still runs 0.5.0 ignores it, and finds out by its timer of ten minutes or more, as before.
+
+## What an independent check then tried
+
+An independent check ran the script, and the dismissed site got the new name. It also upgraded a headquarters beside a site of 0.5.0 that had no subscription. That site raised no alarm, and could subscribe afterwards.

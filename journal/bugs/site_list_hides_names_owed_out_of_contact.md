@@ -11,3 +11,7 @@ Script: `site_list_hides_names_owed_out_of_contact`. It has no id. Found by the 
 **Test.** `FleetOperatorTest.andOneWhoseSilenceARestartBetweenContactsHasForgotten`, which fails without the fix.
 
 **Cost.** A site with a longer round trip is listed until its acknowledgement comes, as for whole zones.
+
+## What an independent check then tried
+
+An independent check ran the script on real processes. The site was listed as behind.

@@ -13,3 +13,7 @@ Script: `site_that_replaces_another_starts_below_its_serial`. It has no id. Foun
 **Cost.** None.
 
 **What is left.** A high serial that headquarters never saw, or a further zone under a suffix that came from nobody, still raises `older-serial`. No older serial is shown.
+
+## What an independent check then tried
+
+An independent check ran the script, and also replaced a site twice where nobody holds the suffix above. The serial rose by a million each time, and another site resolved the newest names. In that case the new site starts under `suffix-closed`, and needs `publish --suffix`.

@@ -91,10 +91,13 @@ final class ForgottenJoins {
     return row == null ? 1 : new ByteReader(row).varint();
   }
 
-  /** Tests whether a party has been given its number since the restore. */
+  /** Tests whether a party has been given its number since the restore, if that drew a range. */
   private Predicate<Party> isNewcomer() {
     long first = firstNumber(directory.store);
-    return party -> party.number() >= first && party.number() < first + Amendments.MAX_PARTIES;
+    return party ->
+        first >= LEAST_FRESH_NUMBER
+            && party.number() >= first
+            && party.number() < first + Amendments.MAX_PARTIES;
   }
 
   /**

@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.store.Keyspace;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
@@ -34,6 +35,14 @@ class ForgottenJoinsTest {
 
     assertTheShipReturns();
     assertThat(all.known("hq").islands()).contains("shop");
+  }
+
+  @Test
+  void aWaitThatAnEarlierReleaseBeganGoesOn() {
+    all.replica("hq")
+        .entry(() -> all.replica("hq").state.store().delete(Keyspace.DIRECTORY.key(24).toBytes()));
+    all.passDays(1);
+    assertThat(all.at("hq").mayLackSites()).isTrue();
   }
 
   @Test
