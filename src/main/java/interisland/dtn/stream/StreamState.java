@@ -489,9 +489,10 @@ final class StreamState {
     return ack.tallies() == null
         && CHANNELS.stream()
             .anyMatch(
-                channel ->
-                    them.on(channel).checkedFrom instanceof Long first
-                        && coversFrom(them, ack, channel, first));
+                channel -> {
+                  Long first = them.on(channel).checkedFrom;
+                  return first != null && coversFrom(them, ack, channel, first);
+                });
   }
 
   private static boolean coversFrom(
