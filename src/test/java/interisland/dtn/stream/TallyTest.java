@@ -160,6 +160,24 @@ class TallyTest {
   }
 
   @Test
+  @KnownBug("second-rollback-stops-a-link")
+  void theStreamsAlsoRestartAfterASecondReturnToOneCopy() {
+    byte[] copy = snapshot();
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+    assertRestarted();
+
+    goBackTo(copy);
+    send(a, 3, 10);
+    send(b, 3, 10);
+    space.run(10 * MINUTE);
+    send(a, 4, 10);
+    space.run(10 * MINUTE);
+
+    assertThat(read).as("second-rollback-stops-a-link").anyMatch(message -> message[0] == 4);
+  }
+
+  @Test
   void anIdleIslandThatIsUpgradedAfterTheOtherChecksItsFirstMessage() {
     PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
     old.on(Channel.REPLY).written = null;
