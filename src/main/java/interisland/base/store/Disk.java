@@ -34,6 +34,14 @@ public interface Disk {
   Store open(Path folder);
 
   /**
+   * As {@link #open}, for a reader. A disk whose stores rewrite their files when they are opened
+   * opens a copy in {@code working}, if it can make one.
+   */
+  default Store openApart(Path folder, Path working) {
+    return open(folder);
+  }
+
+  /**
    * Opens a scratch store in {@code working}, replacing any there: empty, or a copy of a saved one.
    */
   Store openCopy(@Nullable Path saved, Path working);

@@ -93,6 +93,18 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public Store openApart(Path folder, Path working) {
+    try {
+      copyFiles(folder, working);
+      return open(working);
+    } catch (UncheckedIOException _) {
+      // The copy may only lack room, so the store itself must say whether it is damaged.
+      Folders.delete(working);
+      return open(folder);
+    }
+  }
+
+  @Override
   public boolean copyPastDamage(Path folder, Predicate<byte[]> outdates, Store target) {
     RocksSettings.loadLibrary(root.resolve("native"));
     return RocksBridge.copy(folder, outdates, target);
@@ -122,22 +134,26 @@ public final class RocksDisk implements Disk, AutoCloseable {
     Folders.delete(working);
     Folders.create(working);
     if (saved != null) {
-      try {
-        boolean sameDisk =
-            Files.getAttribute(saved, "unix:dev").equals(Files.getAttribute(working, "unix:dev"));
-        for (Path file : Folders.list(saved)) {
-          Path copy = working.resolve(file.getFileName());
-          if (sameDisk && Disk.isTable(file.toString())) {
-            Files.createLink(copy, file);
-          } else {
-            Files.copy(file, copy);
-          }
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      copyFiles(saved, working);
     }
     return new FilingStore(RocksStore.writable(working, RocksSettings.scratch()), this, working);
+  }
+
+  private static void copyFiles(Path saved, Path working) {
+    try {
+      boolean sameDisk =
+          Files.getAttribute(saved, "unix:dev").equals(Files.getAttribute(working, "unix:dev"));
+      for (Path file : Folders.list(saved)) {
+        Path copy = working.resolve(file.getFileName());
+        if (sameDisk && Disk.isTable(file.toString())) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -437,7 +437,17 @@ public final class DataFolder {
   /** Opens the log that follows a checkpoint. */
   public Contents open(Checkpoint checkpoint) {
     UnwritableException.during(this::takeNextLog);
-    LogStore opened = new LogStore(disk.open(log));
+    return load(disk.open(log), checkpoint);
+  }
+
+  /** As {@link #open(Checkpoint)}, for a reader. See {@link Disk#openApart}. */
+  public Contents openApart(Checkpoint checkpoint, Path working) {
+    UnwritableException.during(this::takeNextLog);
+    return load(disk.openApart(log, working), checkpoint);
+  }
+
+  private static Contents load(Store store, Checkpoint checkpoint) {
+    LogStore opened = new LogStore(store);
     try {
       opened.load(checkpoint.manifest().mark());
       return new Contents(opened, checkpoint);

@@ -161,8 +161,9 @@ public final class Salvage {
   }
 
   private LogStore log(Checkpoint checkpoint) {
+    Path working = data.newScratch("log");
     try {
-      return data.open(checkpoint).log();
+      return data.openApart(checkpoint, working).log();
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException _) {

@@ -2,7 +2,6 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.DataFolder;
@@ -167,7 +166,6 @@ class FoundingIT {
   }
 
   @Test
-  @KnownBug("salvage-preview-writes")
   void aPreviewOfASalvageLeavesTheLogsFilesAlone() throws Exception {
     var before = Folders.list(data(1).resolve("log"));
     assertThat(before).isNotEmpty();
