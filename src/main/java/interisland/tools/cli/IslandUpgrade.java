@@ -13,6 +13,8 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Orders one island's switch, and follows it while its gateways change their program. */
@@ -35,11 +37,12 @@ final class IslandUpgrade {
 
   /** Returns once the island answers on this version, and says whether there was anything to do. */
   boolean carryOut() throws IOException, InterruptedException {
-    if (client.sendsHeader(StatusRoutes.AWAITS_FORMAT)) {
+    Set<String> headers = awaitHeaders();
+    if (headers.contains(StatusRoutes.AWAITS_FORMAT)) {
       awaitUnorderedSwitch();
       return true;
     }
-    if (client.sendsHeader(LastRelease.HEADER)) {
+    if (headers.contains(LastRelease.HEADER)) {
       notes.accept("Converting each gateway's state on trial, at " + client.servers().getFirst());
     }
     if (!order()) {
@@ -51,6 +54,22 @@ final class IslandUpgrade {
     notes.accept("The switch is ordered, and goes on even if this command is stopped");
     awaitSwitch();
     return true;
+  }
+
+  /** A gateway's port is closed while it restarts for a switch that needed no order. */
+  private Set<String> awaitHeaders() throws InterruptedException {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (boolean first = true; System.nanoTime() - deadline < 0; first = false) {
+      Optional<Set<String>> headers = client.probe(StatusRoutes.AWAITS_FORMAT, LastRelease.HEADER);
+      if (headers.isPresent()) {
+        return headers.get();
+      }
+      if (first) {
+        notes.accept("Waiting for a gateway to answer, at " + client.servers().getFirst());
+      }
+      Thread.sleep(PAUSE);
+    }
+    return Set.of();
   }
 
   private static Refusal lacksPackage() {

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -178,6 +179,11 @@ public final class ApiClient {
 
   /** Asks all servers for {@code /healthz} at once, and says which of these the first reply has. */
   public Set<String> headersAmong(String... names) {
+    return probe(names).orElse(Set.of());
+  }
+
+  /** The same, but empty if no server replies. */
+  public Optional<Set<String>> probe(String... names) {
     List<Callable<Set<String>>> probes = new ArrayList<>();
     for (URI server : servers) {
       probes.add(
@@ -195,12 +201,12 @@ public final class ApiClient {
     }
     ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     try {
-      return threads.invokeAny(probes);
+      return Optional.of(threads.invokeAny(probes));
     } catch (ExecutionException _) {
-      return Set.of();
+      return Optional.empty();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      return Set.of();
+      return Optional.empty();
     } finally {
       threads.shutdown();
     }

@@ -26,7 +26,7 @@ class StoredBackupIT {
       RunningLab lab = stored.lab();
       lab.command("lab", "start", "orbiter").ok();
       lab.restart("earth-1");
-      StoredLab.upgrade(sample, lab, "--island=earth");
+      lab.command("upgrade", "--island=earth").ok();
       lab.command("upgrade", "--island=orbiter").ok();
 
       Path config = lab.lab().folder().resolve("tharsis-1/node.toml");

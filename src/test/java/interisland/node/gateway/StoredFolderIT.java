@@ -20,7 +20,7 @@ class StoredFolderIT {
       StoredLab.swapIn(lab, "tharsis-1", stored.resolve("data"));
       lab.command("lab", "start", "emulator").ok();
       lab.restart("tharsis-1");
-      StoredLab.upgrade(sample, lab, "--island=tharsis");
+      lab.command("upgrade", "--island=tharsis").ok();
       lab.awaitAnswering("tharsis-1");
 
       Path backup = stored.resolve("switched");

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A lab that has a sample's data, keys and time, on ports of its own. Only its emulator runs. */
 record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
@@ -135,15 +134,6 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
                   .isNotEmpty()
                   .doesNotStartWith("0.5"));
       lab.awaitAnswering(island + "-1");
-    }
-  }
-
-  static void upgrade(Path sample, RunningLab lab, String... options) {
-    Object[] words = Stream.concat(Stream.of("upgrade"), Stream.of(options)).toArray();
-    if (switchesUnasked(sample)) {
-      eventually(() -> lab.command(words).ok());
-    } else {
-      lab.command(words).ok();
     }
   }
 }

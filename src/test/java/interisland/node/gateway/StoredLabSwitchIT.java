@@ -21,7 +21,7 @@ class StoredLabSwitchIT {
       lab.command("lab", "start", "orbiter").ok();
       lab.restart("tharsis-1", "earth-1");
 
-      StoredLab.upgrade(sample, lab);
+      lab.command("upgrade").ok();
       lab.awaitAnswering("tharsis-1", "earth-1");
       assertThat(lab.lab().folder().resolve("orbiter/data/store")).exists();
       stored.checkPromises();

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,14 +31,15 @@ class AdoptCommandTest {
   void norIsItSaidToKeepACopy(@TempDir Path folder) throws IOException {
     String zones = "\"zones\": [{\"zone\": \"mars.\", \"whole\": true, \"removed\": true}]";
 
-    assertThat(adopt(folder, "{" + zones + "}"))
+    assertThat(adopt(folder, "{" + zones + "}", "--accept-loss"))
         .contains("zone export")
         .doesNotContain("keeps a copy");
-    assertThat(adopt(folder, "{\"listed\": \"1\", " + zones + "}")).contains("keeps a copy");
+    assertThat(adopt(folder, "{\"listed\": \"1\", " + zones + "}", "--accept-loss"))
+        .contains("keeps a copy");
   }
 
   /** Gives the command's notes, at a gateway that reports this loss. */
-  private String adopt(Path folder, String loss) throws IOException {
+  private String adopt(Path folder, String loss, String... options) throws IOException {
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     gateway.createContext(
@@ -60,7 +62,8 @@ class AdoptCommandTest {
       String server = "--server=http://127.0.0.1:" + gateway.getAddress().getPort();
       Path token = Files.writeString(folder.resolve("token"), "secret");
 
-      assertThat(Main.run("adopt", "mars", "--accept-loss", server, "--token-file=" + token))
+      Stream<String> words = Stream.of("adopt", "mars", server, "--token-file=" + token);
+      assertThat(Main.run(Stream.concat(words, Stream.of(options)).toArray(String[]::new)))
           .isZero();
       return notes.toString(StandardCharsets.UTF_8);
     } finally {
