@@ -10,6 +10,7 @@ import interisland.origin.zones.Provenance;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.file.Base;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,9 @@ final class LaterLoads {
 
   /** What the export had, and the zone has no longer. */
   private final Set<Rr> dropped = new HashSet<>();
+
+  /** The SOA's signatures that have been replaced since the export. Each is of an older serial. */
+  private final Set<Rr> outdated = new HashSet<>();
 
   /** Whether the file comes from a signer. Any other must keep what a signer has derived. */
   private final boolean signed;
@@ -86,6 +90,16 @@ final class LaterLoads {
           "still has `%s`, which another file has deleted since".formatted(revived.get()),
           load);
     }
+    if (signaturesOfSoa(load.adds()).anyMatch(since.outdated::contains)) {
+      throw refusal(base, "still has the signature of an earlier SOA, so it needs signing", load);
+    }
+  }
+
+  private static Stream<Rr> signaturesOfSoa(List<Rr> records) {
+    return records.stream()
+        .filter(record -> record.type() == Type.RRSIG)
+        .filter(signature -> ByteBuffer.wrap(signature.data()).getShort() == Type.SOA)
+        .map(Rr::essence);
   }
 
   private static Refusal refusal(Base base, String cause, Delta load) {
@@ -108,6 +122,7 @@ final class LaterLoads {
   }
 
   private void take(Delta change) {
+    signaturesOfSoa(change.deletes()).forEach(outdated::add);
     change.deletes().forEach(record -> move(record.essence(), gained, dropped));
     change.adds().forEach(record -> move(record.essence(), dropped, gained));
   }

@@ -320,6 +320,24 @@ class KeptUpdatesIT {
   }
 
   @Test
+  void theSourceOfAResignedExportDoesNotBringBackItsSignatures() throws Exception {
+    try (Drill drill = Drill.alone("resigned-source", 1)) {
+      RunningLab lab = drill.lab();
+      String signature =
+          "@ RRSIG SOA 13 2 60 20600101000000 20200101000000 1 farm.earth. %s=="
+              .formatted("A".repeat(86));
+      lab.command("zone", "add", farm(drill, 1, signature)).ok();
+      String source = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, source.replace("20600101", "20600102"), 2, "www"))
+          .ok();
+      assertThat(lab.command("zone", "load", edited(drill, source, 3, "www")).err())
+          .contains("the signature of an earlier SOA");
+      lab.command("zone", "load", edited(drill, source.replace("20600101", "20600103"), 3, "www"))
+          .ok();
+    }
+  }
+
+  @Test
   void theUnsignedSourceOfASignedFileDoesNotStripTheSignatures() throws Exception {
     try (Drill drill = Drill.alone("unsigned-source", 1)) {
       RunningLab lab = drill.lab();
