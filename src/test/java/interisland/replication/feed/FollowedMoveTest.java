@@ -13,6 +13,8 @@ import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.Upstream;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.origin.serial.Leaps;
+import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.file.RecordText;
@@ -198,6 +200,49 @@ class FollowedMoveTest {
     sea.awaitEqual(DEPOT, luna, mars);
     assertThat(serialsAtMars()).containsExactly(3);
     assertThat(luna.alarms()).isEmpty();
+  }
+
+  @Test
+  void anIslandThatWasOnceRestoredHandsOverThePrimarysSerial() {
+    earth.replica.entry(() -> new Leaps(earth.replica.state, earth.ledger).restore(0));
+    handOver(DEPOT);
+    follow(luna, DEPOT);
+    assertThat(gateAt(luna)).isEqualTo(Answer.Status.OK);
+    sea.awaitEqual(DEPOT, luna, mars);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredIslandBeginsAtTheDeedsSerialUnlessItsLostLifeMayHaveHadTheDeed(boolean had) {
+    restoreLuna();
+    handOver(DEPOT);
+    if (had) {
+      restoreLuna();
+    }
+    publish("gate", "new");
+    follow(luna, DEPOT);
+    assertThat(gateAt(luna)).isEqualTo(Answer.Status.OK);
+    assertThat(luna.ledger.sequenceOf(APEX, 2).isPresent()).isEqualTo(!had);
+  }
+
+  private void restoreLuna() {
+    luna.restoreClosed(sea.now() + 1);
+    luna.order(Resume.ALL);
+    sea.run(SETTLE_MS);
+  }
+
+  @Test
+  @KnownBug("KW29")
+  void aPrimaryThatRepliesWithItsWholeZoneMakesNoSubscriberSkip() {
+    publish("gate");
+    follow(earth, DEPOT);
+    keepsJournal = false;
+    publish("gate", "brief");
+    publish("gate", "new");
+    sea.run(SETTLE_MS);
+    keepsJournal = true;
+    sea.run(SETTLE_MS);
+    assertThat(serialsAtMars()).as("KW29").containsExactly(1, 2, 3);
   }
 
   @Test
