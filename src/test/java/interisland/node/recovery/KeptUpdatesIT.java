@@ -326,7 +326,8 @@ class KeptUpdatesIT {
       String signature =
           "@ RRSIG SOA 13 2 60 20600101000000 20200101000000 1 farm.earth. %s=="
               .formatted("A".repeat(86));
-      lab.command("zone", "add", farm(drill, 1, signature)).ok();
+      String ofHost = signature.replace("@ RRSIG SOA 13 2", "www RRSIG A 13 3");
+      lab.command("zone", "add", farm(drill, 1, signature, "www A 10.0.0.9", ofHost)).ok();
       String source = lab.command("zone", "export", "farm.earth.").ok();
       lab.command("zone", "load", edited(drill, source.replace("20600101", "20600102"), 2, "www"))
           .ok();
