@@ -1,8 +1,7 @@
 """Input: an island was restored once. Later it begins to follow a new zone from BIND. The operator gives `primary remove`
 and then the same `primary add`, with no update between them. BIND takes an update.
-Wrong: `primary remove` raised the serial by 100 million and did not say so. The zone is never followed again, under
-`primary-behind`, and BIND's new name is NXDOMAIN. `--drop` does not help. Only `rewind`, which shows an older serial,
-or a jump of the serial at BIND does.
+Wrong: `primary remove` raises the serial by 100 million, so `primary add` is refused. The zone is followed again
+only after its removal and `rewind`, which shows an older serial, or after a jump of the serial at BIND.
 Right: the zone follows BIND again, as it did before b9a75b71. Promise: X1.
 Cause: the island's own leap counted against the primary.
 With --control there is no restore. Run from the root of a checkout. Exits 1 while the bug is there."""

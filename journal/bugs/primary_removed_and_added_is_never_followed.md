@@ -1,6 +1,6 @@
 # After `primary remove` and `primary add`, a restored island never follows the zone again
 
-Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. It is open: a first fix was undone, and so was [a second](#a-second-fix-that-was-undone).
+Script: `primary_removed_and_added_is_never_followed`. Found by the independent check of the fixes to followed zones. Its wrong answer is [ended by a refusal](#the-order-is-now-refused). The zone is still not followed: a first fix was undone, and so was [a second](#a-second-fix-that-was-undone).
 
 **How it showed.** At an island that was once restored, `primary remove` raised a zone's serial by 100 million and did not say so. The same `primary add` then failed under `primary-behind` (X1). `--drop` does not help. The ways out are `rewind`, which shows an older serial, or a jump of the primary's serial.
 
@@ -50,8 +50,23 @@ The first and last could be mended. For the second we found no way: with the fol
 
 **Tests.** `LeapBeforePrimaryTest` has the bug as the expected failure `KW4`, and requires that no serial is made up for a primary's records. The script is in `checks/known` again. It had never given `resume`, so it could not pass. It now does, and also checks the serial.
 
-**What is left.** While such a zone waits under `primary-behind`, it denies the names that it lacks. Letting them miss was not attempted.
+**What that left.** While such a zone waited under `primary-behind`, it denied the names that it lacked.
 
 ## What an independent check then tried
 
 The script passed, and a shift outlasted a restore from a backup that had it. An independent check then found two wrong answers that the shift causes. A restore from a backup before the shift showed serial 6 after 100 million unless both orders were repeated (`restore_forgets_shift`), and a primary that had gone back below the replaced folder's serial was taken with no alarm (`shift_hides_primary_that_went_back`). A shifted zone that moved was not followed at its new island (`shifted_zone_that_moves_is_never_followed`).
+
+## The order is now refused
+
+**Fix.** At an island that was ever restored, `primary add` for a zone that the island numbers first asks the primary for its serial (`Refresher.vet`). If that is older, or none comes, the order is refused, with both ways out. The zone stays the island's own, so its denials are true. No stored state or log command changed. An order before `resume` is not vetted, since that zone misses until its primary confirms it.
+
+| other option, judged by reading | why not |
+|---|---|
+| Withhold the zone once its check fails | Other islands would go on denying from their replicas. `primary remove` and moves read that flag as a restore's doubt. |
+| Refuse every `primary add` after a leap | A primary whose serial was raised would be refused too. |
+
+**Cost.** At such an island the primary must reply when the order is given, to the gateway that takes it. Taking an older serial needs `zone remove` first.
+
+**Tests.** `LeapBeforePrimaryTest.aPrimaryBelowTheLeapIsRefused` and its two neighbours, `CeilingsIT.aZoneThatHasLeaptIsNotPutUnderAPrimaryThatGivesNoSerial`, and the script `primary_below_leap_denies_names`.
+
+**What is left.** The same primary is still not followed unaided, so the expected failure `KW4` stays. A zone is still served and ages under `primary-behind` if it was already waiting, if its primary has other records at the very same serial or goes back later, or if the island was never restored.

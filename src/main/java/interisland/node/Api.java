@@ -95,7 +95,7 @@ final class Api {
         new FeedRoutes(island, gateway.fence()),
         new ResumeRoutes(island, gateway.fence(), hidden, gateway::recalled),
         new ZoneRoutes(island, gateway.fence()),
-        new UpstreamRoutes(island, gateway.fence(), access),
+        new UpstreamRoutes(island, gateway.fence(), access, gateway.refresher()),
         new NameRoutes(island, gateway.fence()),
         new DiagnosisRoutes(island, gateway.fence(), health),
         new OutsideRoutes(island, gateway.fence()),

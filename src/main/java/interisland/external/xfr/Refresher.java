@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Failures;
+import interisland.base.health.Refusal;
 import interisland.base.time.AgreedTime;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.LeaderTask;
@@ -13,6 +14,7 @@ import interisland.external.xfr.UpstreamCommand.Confirmed;
 import interisland.external.xfr.UpstreamCommand.Failed;
 import interisland.external.xfr.UpstreamCommand.Report;
 import interisland.origin.zones.HeapShare;
+import interisland.zone.Zone;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -115,6 +117,46 @@ public final class Refresher {
 
   public Notifications notifications() {
     return inbox;
+  }
+
+  /**
+   * Refuses a primary that is not seen to have reached the serial of a zone which a restored island
+   * numbers. That serial has leapt, so the zone would wait for good, and deny the primary's new
+   * names. A zone that awaits `resume` passes, as it misses until its primary confirms it. Nothing
+   * in the state changes.
+   */
+  public CompletableFuture<?> vet(Source source) {
+    Name apex = source.apex();
+    Zone zone = source.catalog() || upstream.follows(apex) ? null : upstream.zones.get(apex);
+    if (zone == null || zone.info().barred() || !upstream.suffixes.wasRestored()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (offers == null) {
+      return CompletableFuture.failedFuture(
+          new Refusal(Refusal.Reason.UNAVAILABLE, "this gateway cannot ask a primary yet"));
+    }
+    Rr held = Objects.requireNonNull(zone.soa());
+    return offers
+        .ask(source, held)
+        .handle(
+            (offer, failure) -> {
+              if (failure != null) {
+                throw unfit(held, "gives none (" + DnsClient.explain(failure) + "). Mend that");
+              }
+              if (!Serials.isAtLeast(offer.serial(), Serials.of(held))) {
+                String theirs = Integer.toUnsignedString(offer.serial());
+                throw unfit(held, "has " + theirs + ". Raise the serial there above ours");
+              }
+              return true;
+            });
+  }
+
+  private static Refusal unfit(Rr held, String finding) {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        ("%s stays this island's own zone. After a restore its serial is %s, and the primary %s, and repeat this order."
+                + " To take an older serial instead, give `zone remove`, this order, and `interisland rewind %1$s`")
+            .formatted(held.owner(), Integer.toUnsignedString(Serials.of(held)), finding));
   }
 
   private void tick() {

@@ -10,6 +10,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Right;
 import interisland.dns.access.TsigKey;
+import interisland.external.xfr.Refresher;
 import interisland.external.xfr.Secondary;
 import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
@@ -42,12 +43,14 @@ public final class UpstreamRoutes implements RouteGroup {
   private static final int MAX_KEY_BYTES = 4096;
 
   private final Island island;
+  private final Refresher refresher;
   private final Access access;
   private final Orders orders;
   private final Headroom headroom;
 
-  public UpstreamRoutes(Island island, Views views, Access access) {
+  public UpstreamRoutes(Island island, Views views, Access access, Refresher refresher) {
     this.island = island;
+    this.refresher = refresher;
     this.access = access;
     this.orders = new Orders(island.state(), views);
     headroom = new Headroom(island.state(), island.ledger());
@@ -81,6 +84,7 @@ public final class UpstreamRoutes implements RouteGroup {
             call.flag("catalog"),
             null);
     OwnZones.checkBound(source.staleAfterMs());
+    var _ = Call.await(orders.read(() -> refresher.vet(source)), Orders.PATIENCE);
     var _ = orders.give(new UpstreamCommand.Follow(source));
     boolean waits = orders.read(() -> island.suffixes().awaitsOrder(source.apex()));
     call.json(200, Map.of("changed", true, "awaits_resume", waits));

@@ -263,6 +263,10 @@ public final class Gateway {
     return pauses;
   }
 
+  public Refresher refresher() {
+    return refresher;
+  }
+
   public Updater updater() {
     return updater;
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.origin.serial.Leaps;
+import interisland.origin.suffixes.Resume;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,39 @@ class LeapBeforePrimaryTest {
     rig.serve("earth.", serial, WWW);
     rig.follow("earth.", false);
     assertWaitsForRewindTo(serial);
+  }
+
+  @Test
+  void aPrimaryBelowTheLeapIsRefused() {
+    markRestored();
+    rig.serve("earth.", 11, WWW);
+    assertThat(vet().exceptionNow()).hasMessageContaining("is 100000010, and the primary has 11");
+  }
+
+  @Test
+  void aPrimaryThatGivesNoSerialIsRefused() {
+    markRestored();
+    rig.zones.clear();
+    assertThat(vet().exceptionNow()).hasMessageContaining("the primary gives none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 11})
+  void aPrimaryThatHasReachedTheLeapIsNotRefused(long serial) {
+    markRestored();
+    rig.serve("earth.", serial + leap);
+    assertThat(vet()).isCompleted();
+  }
+
+  private void markRestored() {
+    rig.replica.entry(rig.suffixes::pause);
+    rig.order(Resume.ALL);
+  }
+
+  private CompletableFuture<?> vet() {
+    var vetted = rig.refresher.vet(new Source(EARTH, Rig.PRIMARY, Rig.BOUND_MS, false, null));
+    rig.scheduler.runFor(3000);
+    return vetted;
   }
 
   private void assertWaitsForRewindTo(long serial) {

@@ -144,6 +144,27 @@ class CeilingsIT {
     }
   }
 
+  @Test
+  void aZoneThatHasLeaptIsNotPutUnderAPrimaryThatGivesNoSerial() throws Exception {
+    try (Drill drill = Drill.alone("unfit-primary", 1);
+        var refusing = new Socket()) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("earth.backup");
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      lab.command("backup", backup).ok();
+      drill.kill("earth-1");
+      Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      lab.restart("earth-1");
+      lab.resume("earth");
+      refusing.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      String primary = "127.0.0.1:" + refusing.getLocalPort();
+
+      assertThat(lab.command("primary", "add", "farm.earth.", primary).err())
+          .contains("stays this island's own zone");
+      assertThat(lab.command("primary", "list").ok()).doesNotContain("farm.earth.");
+    }
+  }
+
   private static Path farm(Drill drill, long serial) throws IOException {
     return Files.writeString(
         drill.file("farm.zone"),
