@@ -206,6 +206,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-the-limits-without-a-fix](checking-the-limits-without-a-fix.md) | which claims that a fault has no fix held |
 | [promises-at-babe8aa7](promises-at-babe8aa7.md) | the same after the first mends of 0.6 |
 | [promises-at-b7f7baa8](promises-at-b7f7baa8.md) | the same with restores, rollbacks and moves |
+| [promises-at-072ddfd9](promises-at-072ddfd9.md) | the same on islands of one, three and five |
 | [loosened-checks](loosened-checks.md) | each check that had been loosened, and what became of it |
 | [large-names](large-names.md) | how a name of megabytes fits a small heap |
 | [leads-of-one-island](leads-of-one-island.md) | what came of the suspected bugs in the log, the fence and disks |

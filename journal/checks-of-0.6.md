@@ -85,14 +85,54 @@ The mends of those faults were tried only briefly, or not at all.
 | `FailedLinkTest`, the simulation's `Requests`, `PartingTest`, `PrimaryBehindIT`, `HiddenZonesIT`, `RestorationTest`, `AstrayTest`, `SmallMachineIT` | They expected the old behaviour or sizes. | as strict, or acceptable |
 | `SmallSiteResigningIT`, `CodingMemoryTest`, `site_added_again_stays_behind`, `replace_ignores_followed_serial`, `removing_the_giver_skips_serials`, `primary_removed_and_added_is_never_followed` | They ask for more. | stricter |
 | `repeated_primary_add_takes_older_catalog`, `moved_catalog_member_misses_at_old_island`, `closed_suffix_holds_other_suffixes` | They follow the mended orders. | as strict |
-| the simulation's `Resumption` and P5 | After two seeds failed, it gave `--no-wait`. It now does so late, and P5 excuses absent names meanwhile. | weaker at first; the present form was not read |
-| `StoredBackupIT`, `StoredFolderIT`, `StoredLabSwitchIT` | They retry `upgrade` on data of 0.5. | justified, but they retry any failure |
-| `StoredLabIT` | It failed once on a closed port, and now waits for data of 0.5 to switch. | not read |
-| `AdoptCommandTest` | One case gives `--accept-loss`. | slightly looser |
-| one case of `ZoneAboveTest` | An absent name misses once before it is refused, which is the cost of KW28's mend. | not read |
-| two cases of `OneFolderTest` | They had expected the bug. | not read |
+| the simulation's `Resumption` and P5 | After two seeds failed, it gave `--no-wait`. It now does so late, and P5 excuses absent names meanwhile. | weaker at first; the present form was accepted, though its excuse ends by the product's own flag |
+| `StoredBackupIT`, `StoredFolderIT`, `StoredLabSwitchIT` | They retry `upgrade` on data of 0.5. | justified, but they retried any failure; [since undone](bugs/upgrade-meets-a-restarting-gateway.md) |
+| `StoredLabIT` | It failed once on a closed port, and now waits for data of 0.5 to switch. | accepted |
+| `AdoptCommandTest` | One case gives `--accept-loss`. | slightly looser; since undone |
+| one case of `ZoneAboveTest` | An absent name misses once before it is refused, which is the cost of KW28's mend. | accepted |
+| two cases of `OneFolderTest` | They had expected the bug. | accepted |
 
-Some lines of the README's known issues have no test that is expected to fail. Among them are most of KW19, KW29, KC15, KC22, and the cases that were found only by reading.
+Some lines of the README's known issues have no test that is expected to fail. Among them are most of KW19, KW29 at a partial replica, KC15, KC22, the two DNAMEs, the transfer of huge names, and the cases that were found only by reading.
+
+## The mends after 072ddfd9
+
+Three independent checks of 072ddfd9 took the core with [a record](promises-at-072ddfd9.md), the repair tools with the hand-over, and rights and limits. Each covered only a small part of its field. They found a crash, and a fault in a runbook.
+Another tried the mends, and found that the two for moves of followed zones each let a serial go back. Both were undone.
+
+| scripts, on 072ddfd9 beside other work | pass | the rest |
+|---|---|---|
+| losses | 33 of 35 | Both have copies in `checks/mended`, as the tables above say. |
+| wrong answers | 52 of 52 | |
+| crashes | 20 of 21 | `xdp_replies_on_missing_queue` lacked a program. |
+| stalls | 41 of 41 | |
+| alarms and explanations | 7 of 7 | |
+| earlier mends | 177 of 182 | Four lack `resume`, and have copies in `checks/mended`. `resolved_fails_outside_names` could not set itself up. |
+
+### What the mends cost
+
+`bench/worst-day --seed 80443` ran on 0.5.0 and 5deb7f73 in turn, on 32 idle cores. The first run of 0.5.0 also wrote the workload, and met the time limit, so it has two results.
+
+| | 0.5.0 | 5deb7f73 |
+|---|---|---|
+| catch-up, s | 46.7, 46.5 | 46.7, 46.7, 46.6 |
+| the survivors' p99, ms | 7.2, 7.0 | 7.9, 7.0, 7.2 |
+| peak memory, MiB | 506, 511 | 514, 512, 524 |
+| a survivor's CPU, % | 52, 49 | 61, 50, 50 |
+| the killed gateway's return, s | 4.3, 3.4 | 4.8, 4.9, 4.9 |
+| wrong answers, older serials and bad tickets | none | none |
+
+Only the return is slower in every run. Its cause was not traced.
+
+### Fresh seeds
+
+Seeds 7100000 to 7101999 ran on 5deb7f73, in blocks of 400. The block from 7101200 ran out of heap, after two failures of the first kind below, and is not counted. **Of the other 1,600, 12 failed,** where 22 of 20,000 did on 0.5.0 with fewer invariants. None gave a wrong answer. The rest of the 20,000 were not run.
+
+| failure | seeds |
+|---|---|
+| After a restore or salvage, and `serve-stale`, a fetched alias into another zone misses. | 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101681, 7101882 |
+| A ticket is not answered in time. | 7100280, 7101657 |
+| A name still misses when the time is up. | 7100999 |
+| A damaged value ends the run. | 7101994 |
 
 ## Leads that nobody has tried
 
@@ -106,4 +146,7 @@ Some lines of the README's known issues have no test that is expected to fail. A
 - An island that is upgraded while it awaits `resume` may bar a replica only at its next change.
 - `Feeds.Broadcast` does not pass on `hidingChanged`, which `Claims` calls on it.
 - A subscriber whose disks went back, with nothing to send, applied no update for five to ten minutes.
-- Going back twice to one copy may stop a link under `old-epoch`.
+- Loads that run at once may each take a quarter of the heap (`ZoneDifference.between`). `history` and `LaterLoads` may have no budget.
+- The highest position of a salvage ignores terms, so a deposed leader with a longer tail might be chosen.
+- `MemberChanges.advance` may report success from the old list of a gateway that is cut off.
+- The transfer of huge names may run out of heap because `NameTable.records` copies a shard before `TransferRoom` is charged.

@@ -11,6 +11,7 @@ SOUND_SEED = 1
 
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
+    "alias-misses-after-serve-stale": (7100181, "no longer has"),
     "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
     "exile-outlasts-the-limit": (5105700, "never reaches"),

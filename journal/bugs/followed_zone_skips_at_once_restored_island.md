@@ -1,13 +1,13 @@
 # A followed zone skips serials at a restored island
 
-Script: `followed_zone_skips_at_once_restored_island`, in checks/mended. Found by the independent check of the fixes for primaries.
+Script: `followed_zone_skips_at_once_restored_island`, in checks/known. Found by the independent check of the fixes for primaries.
 
-**How it showed.** Subscribers skipped the serials that the primary gave during the move, and lost the earlier history, with no alarm.
+Still open, with no attempt. Subscribers skip the serials that the primary gave during the move, and lose the earlier history, with no alarm. `Check.beginAsHandedOver` gives up at an island that was ever restored.
 
-**Cause.** `Check.beginAsHandedOver` gave up at an island that was ever restored, since its lost life may have shown later serials.
+## A mend that was undone
 
-**Fix.** The island keeps the date of the deed's ceiling. If that is later than the island's epoch, no earlier life can have had the deed, and the zone begins at the deed's version.
+5da60b4c began at the deed's serial if the deed was signed after the taker's restore. That compared two islands' clocks, and let a serial go back, so the bug is open again. `checks/mended/skewed_deed_takes_restored_island_back.py` shows that fault. A next attempt needs an order of events that no clock gives, such as the taker's epoch in the deed.
 
-**Test.** `FollowedMoveTest.aRestoredIslandBeginsAtTheDeedsSerialUnlessItsLostLifeMayHaveHadTheDeed`.
+## What an independent check then tried
 
-**Cost.** One stored field while a zone is awaited. The rule compares two islands' clocks, as the ceilings do. A restore after the deed was signed still skips.
+An independent check set the old island's clock 240 s ahead and restored the new island just after the move. It briefly served serial 1 again, after its lost life had served 4. With equal clocks it served only 4. The earlier code also served only 4.

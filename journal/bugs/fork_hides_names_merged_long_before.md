@@ -7,3 +7,7 @@
 **Cause.** A seam has no stamp, so a forked replica counts as behind all of them.
 
 The mend stays, as a false denial is worse. A replica could note which seams it had reached before it parted. That has not been tried.
+
+## A mend that was not merged
+
+A feed's row noted the seams that the replica had reached before it parted, and spared those. A new case of `BranchesTest` and the script passed with it. It changes replicated state and turns misses into answers, and no independent check had tried it, so it was left out.

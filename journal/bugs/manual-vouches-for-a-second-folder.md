@@ -7,3 +7,9 @@ Found by the independent check of the last mends before 072ddfd9. It has no id. 
 **Cause.** The sentence was written for [the late member](late_member_is_no_spare.md), and put its condition on the late gateway, not on the one that is vouched for. The alarm's own text was right.
 
 **Fix.** The guide now gives the alarm's two cases, and names the one that loses updates. No code changed, so it has no test of its own. `OneFolderTest.aMemberThatIsFormedAgainMakesNoMajorityWithOneThatNeverRan` shows that such a gateway waits without the word.
+
+## What an independent check then tried
+
+An independent check read the guide against the alarm, and ran nothing. They agree, but the guide's warning names only a gateway that was formed again, though restored ones raise the alarm too.
+
+The warning now names both.

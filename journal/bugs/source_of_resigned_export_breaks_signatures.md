@@ -11,3 +11,7 @@ Script: `checks/mended/source_of_resigned_export_breaks_signatures.py`. It has n
 **Test.** `KeptUpdatesIT.theSourceOfAResignedExportDoesNotBringBackItsSignatures`.
 
 **Cost.** None for a file that is signed again. Signatures are still not verified, so the guard reaches back only as far as the zone's history.
+
+## What an independent check then tried
+
+An independent check signed one source twice, repeated a load, signed the output again, changed to NSEC3 and added a key. Each load was taken, and the final zone verified. Only the source itself was refused.

@@ -13,3 +13,7 @@ Found by `StoredBackupIT`, once it had data of 0.5. It has no id and no script.
 **Test.** `UpgradeCommandTest` fails without the fix.
 
 **Cost.** `upgrade` at a gateway that is down fails after 30 s, where it failed at once. It says that it is waiting.
+
+## What an independent check then tried
+
+An independent check gave `upgrade` at a stopped gateway. It waited and succeeded once the gateway started, and failed after 32 s at one that stayed down. It did not try a real switch from 0.5.

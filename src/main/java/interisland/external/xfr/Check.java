@@ -349,11 +349,9 @@ final class Check {
    * between.
    */
   private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
-    // A restored island may have shown later serials, if the life that it lost had the deed.
+    // A restored island may have shown later serials, in the life that it lost.
     OptionalInt last =
-        source.catalog()
-                || (upstream.suffixes.wasRestored()
-                    && !upstream.zones.wasHandedOverInThisEpoch(apex))
+        source.catalog() || upstream.suffixes.wasRestored()
             ? OptionalInt.empty()
             : upstream.zones.handedOverAt(apex);
     if (last.isEmpty() || !Serials.isNewer(serial(theirs), last.getAsInt())) {

@@ -227,10 +227,6 @@ final class FollowedZones {
         : serials.lastSerial(apex);
   }
 
-  boolean wasHandedOverInThisEpoch(Name apex) {
-    return serials.isInheritedInThisEpoch(apex);
-  }
-
   void hadFollowed(Name apex, int serial) {
     Zone zone = replica.zones().snapshot().get(apex);
     if (zone == null || zone.info().withheld()) {

@@ -45,9 +45,6 @@ final class ApexSerials {
   /** The last serial that another origin may have given, until a zone begins here. */
   @Nullable Integer inherited;
 
-  /** The {@link Ceiling#at} that came with that serial, or 0 if it is not known. */
-  long inheritedAt;
-
   /** The sequence at which that origin's zone ended, if other islands are to go on from it. */
   long inheritedSequence;
 

@@ -189,11 +189,6 @@ public final class OwnSerials {
     return ApexSerials.read(store, apex).inherited != null;
   }
 
-  /** Whether that origin gave the zone up too late for an earlier life here to have had it. */
-  public boolean isInheritedInThisEpoch(Name apex) {
-    return ApexSerials.read(store, apex).inheritedAt > state.epoch();
-  }
-
   /** Adds a zone that the island numbers. Refuses one whose serial is above the apex's ceiling. */
   public void begin(Ledger.Copy copy, ZoneInfo info) {
     begin(copy, info, () -> {});
@@ -257,7 +252,6 @@ public final class OwnSerials {
     record.settle();
     record.ending = null;
     record.inherited = null;
-    record.inheritedAt = 0;
     record.movedAway = false;
     record.returning = null;
     record.write(store, apex);
@@ -440,12 +434,8 @@ public final class OwnSerials {
     if (line == null) {
       line = island.unknown.above(serial);
     }
-    Zone zone = own(apex);
-    // The floor does not bind a primary, which goes on from the serial that it has confirmed.
-    boolean confirmed = zone != null && isFollowed(zone) && !awaitsPrimary(zone);
-    long reached =
-        confirmed ? line.height(serial) : Math.max(line.height(serial), line.floor() - 1);
-    long last = reached + (record.unbounded ? Leaps.REBUILT : 0);
+    long last =
+        Math.max(line.height(serial), line.floor() - 1) + (record.unbounded ? Leaps.REBUILT : 0);
     long now = island.now(state);
     // A reset under a fast clock leaves a date in the future, which would take room away.
     long at = Math.min(now - island.lead, state.time());
@@ -477,7 +467,6 @@ public final class OwnSerials {
         record -> {
           record.line = inheritedLine(ceiling);
           record.inherited = ceiling.serial();
-          record.inheritedAt = ceiling.at();
           record.unbounded = false;
         });
   }

@@ -13,8 +13,6 @@ import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.Upstream;
 import interisland.external.xfr.UpstreamCommand;
-import interisland.origin.serial.Leaps;
-import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.file.RecordText;
@@ -200,35 +198,6 @@ class FollowedMoveTest {
     sea.awaitEqual(DEPOT, luna, mars);
     assertThat(serialsAtMars()).containsExactly(3);
     assertThat(luna.alarms()).isEmpty();
-  }
-
-  @Test
-  void anIslandThatWasOnceRestoredHandsOverThePrimarysSerial() {
-    earth.replica.entry(() -> new Leaps(earth.replica.state, earth.ledger).restore(0));
-    handOver(DEPOT);
-    follow(luna, DEPOT);
-    assertThat(gateAt(luna)).isEqualTo(Answer.Status.OK);
-    sea.awaitEqual(DEPOT, luna, mars);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestoredIslandBeginsAtTheDeedsSerialUnlessItsLostLifeMayHaveHadTheDeed(boolean had) {
-    restoreLuna();
-    handOver(DEPOT);
-    if (had) {
-      restoreLuna();
-    }
-    publish("gate", "new");
-    follow(luna, DEPOT);
-    assertThat(gateAt(luna)).isEqualTo(Answer.Status.OK);
-    assertThat(luna.ledger.sequenceOf(APEX, 2).isPresent()).isEqualTo(!had);
-  }
-
-  private void restoreLuna() {
-    luna.restoreClosed(sea.now() + 1);
-    luna.order(Resume.ALL);
-    sea.run(SETTLE_MS);
   }
 
   @Test
