@@ -129,10 +129,10 @@ Seeds 7100000 to 7101999 ran on 5deb7f73, in blocks of 400. The block from 71012
 
 | failure | seeds |
 |---|---|
-| After a restore or salvage, and `serve-stale`, a fetched alias into another zone misses. | 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101681, 7101882 |
+| After a restore or salvage, and `serve-stale`, a fetched alias to an own name misses. Probably the target is absent or under a wildcard, and the island awaits its joins, which a mend of 0.6 brought. Not traced further. | 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101681, 7101882 |
 | A ticket is not answered in time. | 7100280, 7101657 |
 | A name still misses when the time is up. | 7100999 |
-| A damaged value ends the run. | 7101994 |
+| The check's last comparison reads a damaged value, as in `check-reads-unnoticed-damage`. | 7101994 |
 
 ## Leads that nobody has tried
 

@@ -1,9 +1,7 @@
 """One gateway of a given memory size, in rig.py's namespaces. Run scripts from a clone's root."""
-import os, sys
+import http.client
 
-sys.path.insert(0, os.path.abspath("checks/known"))
 from fleet_rig import *
-import http.client, threading
 
 
 def gateway(mib, zones={"earth.": ""}):
