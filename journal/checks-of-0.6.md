@@ -134,6 +134,8 @@ Seeds 7100000 to 7101999 ran on 5deb7f73, in blocks of 400. The block from 71012
 | A name still misses when the time is up. | 7100999 |
 | The check's last comparison reads a damaged value, as in `check-reads-unnoticed-damage`. | 7101994 |
 
+Five seeds of `simulated_federations_fail` had been reshuffled, and no longer showed their failures. One has a successor above. These four are gone from it, so their kinds have no test, and none is known to be mended: 5106719, 5105700, 5101860 and 5115442. No independent check read that change.
+
 ## Leads that nobody has tried
 
 - A host that asks for the name `*.fleet.` may make its site watch every site (`Registry.watchSites`).

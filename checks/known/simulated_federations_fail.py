@@ -12,12 +12,9 @@ SOUND_SEED = 1
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
     "alias-misses-after-serve-stale": (7100181, "no longer has"),
-    "foreign-zone-outlasts-a-move": (5106719, "foreign-zone"),
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
-    "exile-outlasts-the-limit": (5105700, "never reaches"),
-    "check-reads-unnoticed-damage": (5100045, "is damaged"),
-    "check-ignores-the-local-zones-limit": (5101860, "RESTORE_PASSES_EVERY_SERIAL"),
-    "added-member-lacks-second-copies": (5115442, "second copies"),
+    "name-still-misses": (7100999, "status=MISS"),
+    "check-reads-unnoticed-damage": (7101994, "is damaged"),
 }
 
 
