@@ -7,6 +7,8 @@ import interisland.node.site.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ record LabProcess(Spec spec, Path folder) {
   static final String EMULATOR = "emulator";
 
   private static final int SHOWN_LOG_LINES = 25;
+  private static final int LONGEST_COMMAND = 128 << 10;
 
   // Fields of /proc/PID/stat, counted from the one after the program's name.
   private static final int STATE = 0;
@@ -82,12 +85,21 @@ record LabProcess(Spec spec, Path folder) {
   Optional<ProcessHandle> running() {
     try {
       long pid = Long.parseLong(Files.readString(folder.resolve("pid")).strip());
-      String command = new String(Files.readAllBytes(Path.of("/proc/" + pid + "/cmdline")), UTF_8);
+      String command = commandLine(pid);
       boolean ours = command.isEmpty() ? isDying(pid) : command.endsWith("\0" + config() + "\0");
       return ours ? ProcessHandle.of(pid) : Optional.empty();
     } catch (IOException | UncheckedIOException gone) {
       return Optional.empty();
     }
+  }
+
+  /** It takes one read, since a process can end or replace its program between two. */
+  private static String commandLine(long pid) throws IOException {
+    ByteBuffer line = ByteBuffer.allocate(LONGEST_COMMAND);
+    try (FileChannel file = FileChannel.open(Path.of("/proc/" + pid + "/cmdline"))) {
+      file.read(line);
+    }
+    return UTF_8.decode(line.flip()).toString();
   }
 
   /**
