@@ -3,6 +3,7 @@ package interisland.dns;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The exact change from one serial of a zone to the next: every deletion existed, and every
@@ -17,20 +18,26 @@ public record Delta(Rr soa, List<Rr> deletes, List<Rr> adds) {
 
   /** Adds what differs between two sorted lists of records to the deletions and additions. */
   public static void compare(List<Rr> before, List<Rr> after, List<Rr> deletes, List<Rr> adds) {
+    forEachDifference(before, after, deletes::add, adds::add);
+  }
+
+  /** As {@link #compare}, but gives each record as it is found. */
+  public static void forEachDifference(
+      List<Rr> before, List<Rr> after, Consumer<Rr> deletes, Consumer<Rr> adds) {
     int old = 0;
     int fresh = 0;
     while (old < before.size() && fresh < after.size()) {
       int order = before.get(old).compareTo(after.get(fresh));
       if (order < 0) {
-        deletes.add(before.get(old));
+        deletes.accept(before.get(old));
       } else if (order > 0) {
-        adds.add(after.get(fresh));
+        adds.accept(after.get(fresh));
       }
       old += order <= 0 ? 1 : 0;
       fresh += order >= 0 ? 1 : 0;
     }
-    deletes.addAll(before.subList(old, before.size()));
-    adds.addAll(after.subList(fresh, after.size()));
+    before.subList(old, before.size()).forEach(deletes);
+    after.subList(fresh, after.size()).forEach(adds);
   }
 
   public void write(ByteWriter out) {

@@ -105,12 +105,12 @@ public final class RecordBatch {
     out.sized(bytes, record + Records.HEADER_BYTES, Records.dataLength(bytes, record));
   }
 
-  /** Reads the records of the names that are left. */
-  public List<Rr> toList() {
-    List<Rr> records = new ArrayList<>();
+  /** The records of each name that is left. Those of a large name stay packed until asked for. */
+  public List<List<Rr>> byName() {
+    List<List<Rr>> lists = new ArrayList<>();
     while (nextName()) {
-      records.addAll(Records.unpack(owner(), bytes(), record, recordsEnd));
+      lists.add(Records.list(owner(), bytes(), record, recordsEnd));
     }
-    return records;
+    return lists;
   }
 }

@@ -64,7 +64,7 @@ class WholeZoneReadingTest {
       List<Rr> expected = new ArrayList<>();
       version.names().forEach(name -> expected.addAll(version.at(name)));
       List<Rr> found = new ArrayList<>();
-      version.recordsInAnyOrder().forEach(batch -> found.addAll(batch.toList()));
+      version.recordsInAnyOrder().forEach(batch -> batch.byName().forEach(found::addAll));
       assertThat(version.recordsInAnyOrder()).hasSizeGreaterThan(1);
       assertThat(found.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
     }
@@ -74,7 +74,11 @@ class WholeZoneReadingTest {
   void aZoneThatWasBuiltForReadingGetsItsIndexIfItIsInstalled() {
     ZoneBuilder builder = new ZoneBuilder(APEX);
     builder.add(SIGNED.soa());
-    SIGNED.recordsInAnyOrder().forEach(records -> records.toList().forEach(builder::add));
+    SIGNED
+        .recordsInAnyOrder()
+        .forEach(
+            records ->
+                records.byName().stream().flatMap(List::stream).toList().forEach(builder::add));
     Zone copy = builder.finishForReading();
     assertThat(copy.signing()).isNull();
     assertThat(copy.size()).isEqualTo(SIGNED.size());

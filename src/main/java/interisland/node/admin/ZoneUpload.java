@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.IncomingZone;
 import interisland.serve.http.Call;
+import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;
@@ -44,7 +45,9 @@ public final class ZoneUpload {
     static Source of(Zone zone) {
       return records -> {
         records.accept(requireNonNull(zone.soa()));
-        zone.recordsInAnyOrder().forEach(batch -> batch.toList().forEach(records));
+        for (RecordBatch batch : zone.recordsInAnyOrder()) {
+          batch.byName().forEach(owned -> owned.forEach(records));
+        }
       };
     }
   }

@@ -11,6 +11,7 @@ import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Works out the one transaction that makes a zone equal to an edited file. Any thread may call. */
 public final class ZoneDifference {
@@ -27,23 +28,21 @@ public final class ZoneDifference {
   public static Optional<Delta> between(Zone held, Zone file, HeapShare.Lease heap) {
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
+    // Each is counted before it is kept, since one name's records can fill a heap.
+    Consumer<Rr> count = heap::hold;
+    Consumer<Rr> delete = count.andThen(deletes::add);
+    Consumer<Rr> add = count.andThen(adds::add);
     long shared = 0;
     for (Name name : file.names()) {
       List<Rr> before = held.at(name);
       List<Rr> after = file.at(name);
       shared += before.isEmpty() ? 0 : 1;
-      int deleted = deletes.size();
-      int added = adds.size();
-      Delta.compare(before, after, deletes, adds);
-      deletes.subList(deleted, deletes.size()).forEach(heap::hold);
-      adds.subList(added, adds.size()).forEach(heap::hold);
+      Delta.forEachDifference(before, after, delete, add);
     }
     if (shared < held.size()) {
       for (Name name : held.names()) {
         if (file.at(name).isEmpty()) {
-          List<Rr> gone = held.at(name);
-          gone.forEach(heap::hold);
-          deletes.addAll(gone);
+          held.at(name).forEach(delete);
         }
       }
     }

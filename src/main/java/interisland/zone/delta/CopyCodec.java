@@ -82,13 +82,12 @@ public final class CopyCodec {
    * come in any order, so equal zones may give different parts.
    */
   public static Iterator<byte[]> encodeQuickly(Zone zone) {
-    Iterator<Supplier<List<Rr>>> batches =
+    Iterator<Supplier<List<Rr>>> names =
         StreamSupport.stream(zone.recordsInAnyOrder().spliterator(), false)
-            .map(RecordBatch::toList)
-            .filter(records -> !records.isEmpty())
+            .flatMap(batch -> batch.byName().stream())
             .<Supplier<List<Rr>>>map(records -> () -> records)
             .iterator();
-    return new Parts(requireNonNull(zone.soa()), batches, true);
+    return new Parts(requireNonNull(zone.soa()), names, true);
   }
 
   /** Cuts lists of records, none of them empty, into parts. */

@@ -1,6 +1,8 @@
 package interisland.zone.file;
 
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
+import interisland.base.heap.Share;
 import interisland.dns.Name;
 import interisland.dns.Rdata;
 import interisland.dns.Rr;
@@ -63,7 +65,12 @@ public final class ZoneFiles {
       Consumer<String> warnings,
       Function<ZoneBuilder, Zone> finish) {
     ZoneText text =
-        build(file.toString(), sink -> new ZoneReader(sink, origin).read(file), warnings, finish);
+        build(
+            file.toString(),
+            sink -> new ZoneReader(sink, origin).read(file),
+            warnings,
+            finish,
+            Long.MAX_VALUE);
     requireApex(file, text.zone().apex(), origin);
     return text;
   }
@@ -103,7 +110,8 @@ public final class ZoneFiles {
         label,
         sink -> new ZoneReader(sink, null).read(text, label),
         LOG::warn,
-        ZoneBuilder::finish);
+        ZoneBuilder::finish,
+        HeapBudget.PROCESS.bytesFor(Share.BODY));
   }
 
   /** The zone that a file holds. It is read only as far as its SOA record. */
@@ -187,7 +195,8 @@ public final class ZoneFiles {
       String label,
       Consumer<ZoneReader.Sink> reading,
       Consumer<String> warnings,
-      Function<ZoneBuilder, Zone> finish) {
+      Function<ZoneBuilder, Zone> finish,
+      long roomBeforeSoa) {
     AtomicReference<@Nullable ZoneBuilder> begun = new AtomicReference<>();
     Collector collector =
         new Collector(
@@ -196,6 +205,7 @@ public final class ZoneFiles {
               begun.set(fresh);
               return fresh::add;
             });
+    collector.roomBeforeSoa = roomBeforeSoa;
     reading.accept(collector);
     ZoneBuilder builder = begun.get();
     if (builder == null) {
@@ -222,11 +232,14 @@ public final class ZoneFiles {
 
   /** Holds records back until an SOA names the apex. */
   private static final class Collector implements ZoneReader.Sink {
+    private static final int HEAP_BYTES_A_RECORD = 128;
+
     private final List<Runnable> early = new ArrayList<>();
     private Name apex = Name.ROOT;
     final Strays strays = new Strays();
     private final Function<Name, Consumer<Rr>> opener;
     private @Nullable Consumer<Rr> records;
+    long roomBeforeSoa = Long.MAX_VALUE;
     boolean hidden;
     @Nullable Base base;
 
@@ -262,6 +275,13 @@ public final class ZoneFiles {
         early.forEach(Runnable::run);
       }
       if (records == null) {
+        roomBeforeSoa -= HEAP_BYTES_A_RECORD + record.owner().length() + record.data().length;
+        if (roomBeforeSoa < 0) {
+          throw new Refusal(
+              Refusal.Reason.TOO_LARGE,
+              "%s:%d: too many records come before the SOA for this node's heap; put the SOA first"
+                  .formatted(file, line));
+        }
         early.add(() -> accept(record, file, line));
       } else if (record.owner().isWithin(apex)) {
         records.accept(record);

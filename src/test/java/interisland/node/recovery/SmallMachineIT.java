@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** A gateway of 256 MiB takes or refuses what is within the limits, and goes on answering. */
 class SmallMachineIT {
+  private static final String SHOP =
+      "$ORIGIN shop.earth.\n$TTL 60\n@ SOA ns.earth. admin 1 60 60 600 60\n@ NS ns.earth.\n";
+  private static final String CROWD = "$GENERATE 1-1100000 h.shop.earth. 60 TXT $\n";
   private static final String NO_ROOM = "too large for the heap";
 
   private final Random random = new Random(1);
@@ -59,6 +62,48 @@ class SmallMachineIT {
       }
       drill.await("earth-1", "absent.earth.", "nxdomain");
     }
+  }
+
+  @Test
+  void aZoneWithAMillionRecordsAtOneNameIsAdded() throws Exception {
+    try (Drill drill = Drill.alone("small-crowd", 1)) {
+      restart(drill, "earth", "256m");
+      upload(drill, "add", SHOP + CROWD);
+      upload(drill, "load", SHOP + CROWD + "later A 10.0.0.1\n");
+      assertThatThrownBy(() -> upload(drill, "load", SHOP)).hasMessageContaining("MiB of heap");
+      drill.await("earth-1", "later.shop.earth.", "ok");
+      drill.await("earth-1", "h.shop.earth.", "nodata");
+    }
+  }
+
+  @Test
+  void aLoadOfAMillionRecordsAtOneNameIsRefused() throws Exception {
+    try (Drill drill = Drill.alone("small-load", 1)) {
+      restart(drill, "earth", "256m");
+      upload(drill, "add", SHOP);
+      assertThatThrownBy(() -> upload(drill, "load", SHOP + CROWD))
+          .hasMessageContaining("MiB of heap");
+      drill.await("earth-1", "h.shop.earth.", "nxdomain");
+    }
+  }
+
+  @Test
+  void aMillionRecordsBeforeTheSoaAreRefused() throws Exception {
+    try (Drill drill = Drill.alone("small-late-soa", 1)) {
+      restart(drill, "earth", "256m");
+      assertThatThrownBy(() -> upload(drill, "add", CROWD + SHOP))
+          .hasMessageContaining("put the SOA first");
+      drill.await("earth-1", "absent.earth.", "nxdomain");
+    }
+  }
+
+  private static void upload(Drill drill, String verb, String text) throws Exception {
+    var _ =
+        drill
+            .client("earth-1")
+            .post(
+                "/v1/admin/zones/" + verb + "?zone=shop.earth.&force=true",
+                text.getBytes(US_ASCII));
   }
 
   @Test

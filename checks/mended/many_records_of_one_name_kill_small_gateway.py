@@ -3,7 +3,7 @@
 Fault: the gateway ends with OutOfMemoryError (status 3).
 Right: the zone is added, or refused with 413, and the gateway goes on.
 Promise: L1, L7, L20, N13; updates.md: "Any gateway can hold a name of 16 MiB".
-Cause (suspected): ZoneUpload.read counts only the body's bytes against the heap, not the records built for one name."""
+Cause: every record of the name became an object at once, on its way to the log."""
 from access_rig import *
 
 gateway(256)
