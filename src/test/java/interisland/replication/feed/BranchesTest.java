@@ -453,6 +453,49 @@ class BranchesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butItAnswersThoseThatWereMergedBeforeTheFork(boolean anotherFollows) {
+    hold(true);
+    Name early = merge("lab." + ZONE);
+    sea.run(70_000);
+    Runnable rollBack = earth.copyDisk(folder);
+    for (int i = 0; i < 3; i++) {
+      earth.edit(ZONE);
+    }
+    sea.awaitEqual(ZONE, earth, hub, ceres);
+    List<Name> late = new ArrayList<>();
+    unheard(
+        () -> {
+          rollBack.run();
+          if (anotherFollows) {
+            late.add(merge("yard." + ZONE));
+          }
+        });
+
+    for (Island island : List.of(hub, ceres)) {
+      island.restart();
+      sea.run(70_000);
+      assertThat(island.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+      assertThat(Lookup.answer(island.zones(), early, Type.A, sea.now()).status())
+          .isEqualTo(Status.OK);
+      for (Name name : late) {
+        assertThat(Lookup.answer(island.zones(), name, Type.A, sea.now()).status())
+            .isEqualTo(Status.MISS);
+      }
+    }
+  }
+
+  /** Adds a zone, merges it into the zone above, and returns one of its names. */
+  private Name merge(String child) {
+    Name name = Name.of("host1." + child);
+    earth.add(child, 3);
+    sea.run(1000);
+    earth.change(ZONE, List.of(), name + " 60 IN A 10.0.0.7");
+    earth.replica.entry(() -> earth.remove(Name.of(child)));
+    return name;
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})
   void aForkedReplicaIsConfirmedByNoReplyUntilItIsAdopted(boolean changed, boolean noticed) {
     List<Arrival> arrivals = new ArrayList<>();

@@ -11,6 +11,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seam;
+import interisland.replication.feed.wire.Stamp;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +124,10 @@ public record Remnants(Context context, Replicas replicas) {
             || feed.seams.zones().stream().anyMatch(apex -> !seamsAhead(feed, apex).isEmpty()));
   }
 
-  /** The seams that a zone's replica has yet to reach. On another branch it may lack any. */
+  /**
+   * The seams that a zone's replica has yet to reach. On another branch its sequence says nothing,
+   * so it may lack any that it had not reached before it parted.
+   */
   private List<Seam> seamsAhead(Feed feed, Name apex) {
     Zone zone = feed.own ? null : replica(feed, apex);
     return zone == null || zone.soa() == null
@@ -132,8 +136,25 @@ public record Remnants(Context context, Replicas replicas) {
             .filter(
                 seam ->
                     seam.isAfter(zone.head())
-                        || (Branches.hasParted(feed, apex) && seam.epoch() == zone.head().epoch()))
+                        || (Branches.hasParted(feed, apex)
+                            && seam.epoch() == zone.head().epoch()
+                            && !feed.seams.reached(apex).contains(seam)))
             .toList();
+  }
+
+  private List<Seam> seamsReached(Feed feed, Name apex) {
+    Zone zone = replica(feed, apex);
+    if (zone == null || zone.soa() == null) {
+      return List.of();
+    }
+    Stamp changed = feed.lineage(apex).changed();
+    boolean onBranch =
+        !changed.isStart()
+            && feed.timeline.covers(changed)
+            && !feed.forks.unproven().has(apex)
+            && !Branches.hasParted(feed, apex);
+    List<Seam> candidates = onBranch ? feed.seams.of(apex) : feed.seams.reached(apex);
+    return candidates.stream().filter(seam -> !seam.isAfter(zone.head())).toList();
   }
 
   /** Notes which replicas are behind a seam at their own apex, and says whether that changed. */
@@ -155,6 +176,9 @@ public record Remnants(Context context, Replicas replicas) {
    * leaves those that the seams call for.
    */
   public void review(Feed feed) {
+    if (!feed.own && !feed.incoming.isUnderWay()) {
+      feed.seams.setReached(apex -> seamsReached(feed, apex));
+    }
     List<Name> spent =
         feed.remnants.isEmpty() || feed.incoming.isUnderWay() ? List.of() : spent(feed);
     feed.remnants.setClearingDue(spent.size() > FEW);

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Resumptions;
+import interisland.replication.feed.wire.Seam;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,4 +192,7 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedSet<Name> uncharted = new TreeSet<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, List<Seam>> reachedSeams = new TreeMap<>();
 }

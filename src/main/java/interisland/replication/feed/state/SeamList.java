@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The {@linkplain Seam seams} of an origin's zones, by apex. Each zone's are oldest first. */
@@ -39,6 +40,17 @@ public final class SeamList {
 
   public void removeIf(Predicate<Name> apex) {
     row.seams.keySet().removeIf(apex);
+  }
+
+  /** The seams that a replica had reached when it was last known to be on its origin's branch. */
+  public List<Seam> reached(Name apex) {
+    return row.reachedSeams.getOrDefault(apex, List.of());
+  }
+
+  /** Sets those of each zone that has seams, and forgets the other zones'. */
+  public void setReached(Function<Name, List<Seam>> reached) {
+    row.reachedSeams.keySet().retainAll(row.seams.keySet());
+    row.seams.keySet().forEach(apex -> row.reachedSeams.put(apex, reached.apply(apex)));
   }
 
   /** What a subscriber with this version of the list lacks of the listed zones' seams. */
