@@ -25,4 +25,7 @@ Nor did it end the bug: when the origin had gone back three transactions and mad
 
 **An independent check of the fix reports:** "Through a hub, with 0.3 as hub, as origin or as subscriber, and all on main, a fork raised the alarm and kept the fetched name while another zone flowed. With no fork, through a 0.3 hub, the copy came with no alarm."
 
-**In 0.5.** [Timelines](../timelines.md) replaced `Numberings` and `Witness`, and ended what was left open here.
+**In 0.5.** [Timelines](../timelines.md) replaced `Numberings` and `Witness`, and ended most of what was left open here. Their stamps show a fork only if the origin began a new run.
+
+**Still open.** An origin that resumes from a snapshot of its memory begins none, so `hubs-copy-over-a-fork` is still expected to fail. While that origin is silent, the subscriber sees a later version of the same run, and the hub has no history back to the fetched one.
+It sees the same with no fork, so only waiting for the origin could tell the two apart. That would keep the copy from an island that is cut off, which `theyAreDroppedOnceTheOriginHasConfirmedThem` requires it to get. The replaced names are kept, and the alarm comes once the origin answers.

@@ -10,6 +10,6 @@ Script: `fork_hides_names_merged_long_before`. It has no id. Found by the indepe
 
 The version of the list that brought a seam would not do. It is kept for a whole zone, and each complete list renews it.
 
-**Test.** `BranchesTest.butItAnswersThoseThatWereMergedBeforeTheFork`, seen to fail without the fix.
+**Test.** `BranchesTest.butItAnswersThoseThatWereMergedBeforeTheFork`, seen to fail without the fix. The origin goes back to a copy of its disk, or of its memory.
 
 **Cost.** A feed's row gains `reachedSeams`. Names still miss if the replica forked before a heartbeat had covered it with the merge.

@@ -453,12 +453,12 @@ class BranchesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void butItAnswersThoseThatWereMergedBeforeTheFork(boolean anotherFollows) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void butItAnswersThoseThatWereMergedBeforeTheFork(boolean anotherFollows, boolean memory) {
     hold(true);
     Name early = merge("lab." + ZONE);
     sea.run(70_000);
-    Runnable rollBack = earth.copyDisk(folder);
+    Runnable rollBack = memory ? earth.copyMemory(folder) : earth.copyDisk(folder);
     for (int i = 0; i < 3; i++) {
       earth.edit(ZONE);
     }
