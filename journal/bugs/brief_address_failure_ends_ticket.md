@@ -12,7 +12,21 @@ Script: `brief_address_failure_ends_ticket`. Found by the independent check of t
 
 **Cost.** Such a name's other types wait for up to an hour, which takes back a part of the earlier mend.
 
-**What is left.** A name with an IPv6 address is still taken early, as the earlier mend requires, and that ends its tickets for A. To keep only those pending, the asking island would have to learn when the origin gives A up. We did not try that. `OutsideTest.aTicketWaitsForAFailingAddressBesideAnIpv6One` is expected to fail, as `ipv6-ends-ticket-for-ipv4`.
+## Beside an IPv6 address
+
+A name with an IPv6 address is still taken early, as the earlier mend requires. That ended its tickets for A (`ipv6-ends-ticket-for-ipv4`, and the script with `--ipv6`).
+
+**Fix.** The verdict of such a name says that A is awaited, by listing the meta type 203 among its known types. `Fetcher` takes the mark off when A comes or has failed for too long. Meanwhile `Question.isMissedBy` keeps the tickets for A pending, with no further request, and each change of an outside name wakes its tickets.
+
+**Tests.** `OutsideTest.aTicketWaitsForAFailingAddressBesideAnIpv6One` and `onlyTheTicketsForAFailingAddressWaitUntilItComesOrIsGivenUp`.
+
+**Ways not taken.** Letting the whole name wait would hold back its IPv6 address for an hour. Making the lookup a miss would mislead all the code that looks up A only to follow a chain.
+
+**Cost.** If A never comes, its tickets end up to an hour later. A DNS query for A still gets SERVFAIL with no ticket. An island that runs 0.5 ignores the mark.
+
+**Changed checks.** Two tests fetched such a name by a ticket for A, and so demanded the fault. They now ask for AAAA, within the same time: `aFailingAddressHoldsBackNoAliasAndNoOtherType` and `anAliasKeepsItsAddressUntilItsFailingSuccessorIsGivenUp`.
+
+**The script had a race.** It asked Mars at once after `resolver add` at Earth, and got 404 if the zone list was still on the link. Mars answers by the list that it has, as for any new zone. The script now waits for the list.
 
 ## What an independent check then tried
 

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Delegations;
 
 /**
  * What a requester asked.
@@ -21,6 +22,13 @@ public record Question(Name name, int type, boolean confirm) {
 
   /** Whether this answer is not good enough, and calls for a ticket. */
   public boolean isMissedBy(Answer answer, String island) {
-    return answer.status() == Answer.Status.MISS || (confirm && answer.isAbsentAbroad(island));
+    return isYetToCome(answer) || (confirm && answer.isAbsentAbroad(island));
+  }
+
+  /** Whether the answer lacks a name, or an address that a resolver is still asked for. */
+  boolean isYetToCome(Answer answer) {
+    return answer.status() == Answer.Status.MISS
+        || (answer.status() == Answer.Status.UNKNOWN_TYPE
+            && Delegations.awaits(answer.end(), answer.last(), type));
   }
 }

@@ -147,7 +147,7 @@ final class Resolution {
   private Fate decide(Question question, Wake wake) {
     Answer answer = partials.outline(question.name(), question.type());
     if (question.isMissedBy(answer, replica.island())) {
-      boolean missing = answer.status() == Answer.Status.MISS;
+      boolean missing = question.isYetToCome(answer);
       Arrival arrival = answer.last().equals(wake.name()) ? wake.arrival() : Arrival.OTHER;
       if (arrival == Arrival.NO_ZONE) {
         // A name that was dropped may have been wanted again since, and then has a wake to come.

@@ -33,6 +33,12 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int PROOF = 202;
 
+  /**
+   * Listed among the {@link #KNOWN_TYPES} of a name that was taken without A, until its resolver's
+   * island gives A up. No record has this meta type.
+   */
+  public static final int ADDRESS_AWAITED = 203;
+
   public static final int EVERY_TYPE = 0;
 
   /** Whether records of a type speak of the verdict, and are not the name's own. */
@@ -65,6 +71,16 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
     for (int at = from; at + Short.BYTES <= to; at += Short.BYTES) {
       if (Wire.u16(data, at) == type) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether its {@link #KNOWN_TYPES} record lists a type. False if it has none. */
+  public boolean lists(int type) {
+    for (Rr record : records) {
+      if (record.type() == KNOWN_TYPES) {
+        return lists(record.data(), 0, record.data().length, type);
       }
     }
     return false;

@@ -429,9 +429,7 @@ final class Fetcher {
       return store(renewal, retry());
     }
 
-    /**
-     * Taking a new name ends its tickets, so one that would have no address at all waits longer.
-     */
+    /** A name that would have no address at all waits as long as one that fails wholly. */
     private boolean willDoInPart(Verdict found, int failures) {
       return (Renewal.lacksAddress(found) && !Admission.has(found.records(), Type.AAAA))
           ? hasFailedTooLong(entry)
@@ -468,14 +466,20 @@ final class Fetcher {
       if (zone.entry(name) == null) {
         return CompletableFuture.completedFuture(Agenda.Next.NEVER);
       }
+      Verdict first = withWait(finding.verdict());
       if (!finding.stale()) {
         confirmations.put(name, beganAt);
-        return commit(
-            new OutsideCommand.Resolved(zone.apex, name, finding.verdict()), succeed(finding));
+        return commit(new OutsideCommand.Resolved(zone.apex, name, first), succeed(finding));
       }
       confirmations.remove(name);
-      Verdict old = Renewal.unchanged(name, finding.verdict()).outdated(beganAt, bound()).verdict();
+      Verdict old = Renewal.unchanged(name, first).outdated(beganAt, bound()).verdict();
       return commit(new OutsideCommand.ResolvedInPart(zone.apex, name, old), retry());
+    }
+
+    /** The tickets for the address of a name that is taken without it wait until A is given up. */
+    private Verdict withWait(Verdict verdict) {
+      boolean awaited = held == null || held.lists(Verdict.ADDRESS_AWAITED);
+      return Renewal.awaitingAddress(name, verdict, awaited && !hasFailedTooLong(entry));
     }
 
     private Agenda.Next succeed(Inquiry.Finding finding) {
@@ -566,7 +570,7 @@ final class Fetcher {
 
     private CompletableFuture<Agenda.Next> store(Renewal found, Agenda.Next next) {
       Renewal renewal = found.agesTheZone() ? setApartIfAlone(found) : found;
-      Verdict verdict = renewal.verdict();
+      Verdict verdict = withWait(renewal.verdict());
       boolean sound = renewal.isSound();
       CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
       boolean changes = !verdict.equals(held);

@@ -83,6 +83,21 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return !known.isEmpty() && !known.contains(Type.A);
   }
 
+  /** The verdict, saying whether its address is awaited. Only one that lacks it can say so. */
+  static Verdict awaitingAddress(Name name, Verdict verdict, boolean awaited) {
+    if (!lacksAddress(verdict)) {
+      return verdict;
+    }
+    SortedSet<Integer> types = knownTypes(verdict);
+    var _ = awaited ? types.add(Verdict.ADDRESS_AWAITED) : types.remove(Verdict.ADDRESS_AWAITED);
+    Stream<Rr> records =
+        verdict.records().stream()
+            .map(
+                each ->
+                    each.type() == Verdict.KNOWN_TYPES ? Verdict.knownTypes(name, types) : each);
+    return new Verdict(verdict.kind(), records.toList(), List.of());
+  }
+
   /** Whether the look confirmed the name's address, alias or denial. */
   boolean confirmsAddress() {
     return !lacksAddress(plain)

@@ -243,7 +243,7 @@ public final class Partials implements StateModule<PartialCommand> {
       return new Fetch(island);
     }
     boolean own = island.equals(replica.island());
-    if (!confirm && Misses.isWithheld(zone, name)) {
+    if ((!confirm && Misses.isWithheld(zone, name)) || Delegations.awaits(zone, name, type)) {
       return new Fetch(island);
     }
     if (zone != null && own) {
@@ -289,7 +289,7 @@ public final class Partials implements StateModule<PartialCommand> {
     String island = Misses.islandOf(zones, anchor);
     Origin origin = island == null ? null : asking.find(island);
     Zone zone = Misses.source(zones, anchor);
-    if (Misses.isAwaited(zones, anchor)) {
+    if (Misses.isAwaited(zones, anchor) || Delegations.awaits(zone, name, type)) {
       return true;
     }
     if (replica.island().equals(island)) {

@@ -1,5 +1,7 @@
 package interisland.zone.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Claim;
@@ -8,6 +10,7 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * A host cannot follow a referral, so a name below a delegation is asked of a recursive resolver,
@@ -66,6 +69,13 @@ public final class Delegations {
   /** As {@link #isResolvers(Zone)}, or the zone is a root that has had no reply yet. */
   public static boolean mayBeResolvers(Zone zone) {
     return zone.soa() == null ? zone.apex().isRoot() : isResolvers(zone);
+  }
+
+  /** Whether a zone shows the name without this type, which its resolver is still to bring. */
+  public static boolean awaits(@Nullable Zone zone, Name name, int type) {
+    boolean shown = type == Type.A && zone != null && isResolvers(zone) && !zone.info().withheld();
+    Verdict verdict = shown ? requireNonNull(zone).verdict(name) : null;
+    return verdict != null && verdict.lists(Verdict.ADDRESS_AWAITED);
   }
 
   public static boolean isResolvers(Rr soa) {

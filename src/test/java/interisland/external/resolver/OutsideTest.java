@@ -22,6 +22,7 @@ import interisland.zone.Verdict;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
@@ -131,6 +132,13 @@ class OutsideTest {
     List<String> tickets = Stream.of(names).map(island::ask).toList();
     world.scheduler.runFor(15_000);
     assertThat(tickets).allMatch(island::isAnswered);
+  }
+
+  private void fetch(Island island, int type, String name) {
+    var ticket =
+        island.replica.await(island.desk.issue(Island.host(1), Name.of(name), type, false));
+    world.scheduler.runFor(15_000);
+    assertThat(island.isAnswered(ticket.id())).isTrue();
   }
 
   private Status status(String name, int type) {
@@ -1367,7 +1375,9 @@ class OutsideTest {
         "six.earth. 5 IN AAAA fd00::1",
         "alias.earth. 5 IN CNAME www.earth.");
     broken.addAll(List.of("www.earth.A", "six.earth.A", "alias.earth.A"));
-    fetch(mars, "six.earth.", "alias.earth.");
+    String ticket = mars.ask("alias.earth.");
+    fetch(mars, Type.AAAA, "six.earth.");
+    assertThat(mars.isAnswered(ticket)).isTrue();
     world.scheduler.runFor(2 * BOUND_MS);
     assertThat(status("six.earth.", Type.AAAA)).isEqualTo(Status.OK);
     assertThat(status("six.earth.", Type.A)).isEqualTo(Status.UNKNOWN_TYPE);
@@ -1466,7 +1476,9 @@ class OutsideTest {
     String old = "www.earth. 5 IN A 10.0.0.1";
     publish("alias.earth. 5 IN CNAME www.earth.", old, "held.earth. 5 IN AAAA fd00::1");
     broken.add("held.earth.A");
-    fetch(mars, "alias.earth.", "held.earth.");
+    String ticket = mars.ask("alias.earth.");
+    fetch(mars, Type.AAAA, "held.earth.");
+    assertThat(mars.isAnswered(ticket)).isTrue();
     broken.add(successor + "A");
     publish(old, successor + " 5 IN AAAA fd00::1");
     if (!successor.equals("alias.earth.")) {
@@ -1512,11 +1524,35 @@ class OutsideTest {
   }
 
   @Test
-  @KnownBug("ipv6-ends-ticket-for-ipv4")
   void aTicketWaitsForAFailingAddressBesideAnIpv6One() {
-    assertThat(ticketOutlastsFailingAddress("AAAA fd00::1"))
-        .as("ipv6-ends-ticket-for-ipv4")
-        .isTrue();
+    assertThat(ticketOutlastsFailingAddress("AAAA fd00::1")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void onlyTheTicketsForAFailingAddressWaitUntilItComesOrIsGivenUp(boolean abroad, boolean comes) {
+    Island island = abroad ? mars : earth;
+    publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN AAAA fd00::1");
+    broken.add("www.earth.A");
+    island.ask("www.earth.");
+    fetch(island, Type.AAAA, "www.earth.");
+    island.ask(Island.host(2), "www.earth.", false);
+    world.scheduler.runFor(BOUND_MS / 2 - 30_000);
+    assertThat(island.tickets.open()).isEqualTo(2);
+
+    if (comes) {
+      broken.clear();
+    }
+    var ended =
+        world.scheduler.runUntil(
+            () -> !Delegations.awaits(island.zone("earth"), Name.of("www.earth."), Type.A),
+            200_000);
+    world.scheduler.runFor(50);
+    assertThat(ended).isTrue();
+    assertThat(island.tickets.open()).isZero();
+    assertThat(island.lookUp("www.earth.").status())
+        .isEqualTo(comes ? Status.OK : Status.UNKNOWN_TYPE);
+    assertThat(island.partials.requestsSent()).isEqualTo(abroad ? 1 : 0);
   }
 
   @Test

@@ -531,12 +531,15 @@ final class ReplyReader {
           expiry.lost(held);
         }
       }
-      if (end instanceof Seal) {
+      if (end instanceof Seal seal) {
         note(
             origin,
             held,
             item,
             item.verdict() != null && !item.asked() && holdings.get(held) == null);
+        if (!item.asked() && Delegations.isResolvers(seal.soa())) {
+          listener.arrived(item.name(), Arrival.OTHER); // tickets may wait for its address
+        }
       } else {
         expiry.lost(held);
         if (item.asked()) {
