@@ -20,6 +20,8 @@ A name with an IPv6 address is still taken early, as the earlier mend requires. 
 
 **Tests.** `OutsideTest.aTicketWaitsForAFailingAddressBesideAnIpv6One` and `onlyTheTicketsForAFailingAddressWaitUntilItComesOrIsGivenUp`.
 
+**A first attempt** passed those, and failed the script: the name counted as sound once it was taken, so A was tried again only after five minutes. It now goes on failing (`anAwaitedAddressIsSoonAskedForAgain`).
+
 **Ways not taken.** Letting the whole name wait would hold back its IPv6 address for an hour. Making the lookup a miss would mislead all the code that looks up A only to follow a chain.
 
 **Cost.** If A never comes, its tickets end up to an hour later. A DNS query for A still gets SERVFAIL with no ticket. An island that runs 0.5 ignores the mark.

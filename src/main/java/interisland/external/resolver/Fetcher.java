@@ -469,7 +469,10 @@ final class Fetcher {
       Verdict first = withWait(finding.verdict());
       if (!finding.stale()) {
         confirmations.put(name, beganAt);
-        return commit(new OutsideCommand.Resolved(zone.apex, name, first), succeed(finding));
+        Agenda.Next next = succeed(finding);
+        return first.lists(Verdict.ADDRESS_AWAITED)
+            ? commit(new OutsideCommand.ResolvedInPart(zone.apex, name, first), retry())
+            : commit(new OutsideCommand.Resolved(zone.apex, name, first), next);
       }
       confirmations.remove(name);
       Verdict old = Renewal.unchanged(name, first).outdated(beganAt, bound()).verdict();

@@ -1528,6 +1528,16 @@ class OutsideTest {
     assertThat(ticketOutlastsFailingAddress("AAAA fd00::1")).isTrue();
   }
 
+  @Test
+  void anAwaitedAddressIsSoonAskedForAgain() {
+    publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN AAAA fd00::1");
+    broken.add("www.earth.A");
+    fetch(mars, Type.AAAA, "www.earth.");
+    broken.clear();
+    world.scheduler.runFor(30_000);
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.OK);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void onlyTheTicketsForAFailingAddressWaitUntilItComesOrIsGivenUp(boolean abroad, boolean comes) {
