@@ -266,6 +266,7 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
         - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base lacks an update or another load."}
+        - {name: Interisland-File, in: header, schema: {type: string}, description: "A name for the file that no copy of it shares. An export that is loaded again may undo its earlier loads only under the name that the last one gave."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
         - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}

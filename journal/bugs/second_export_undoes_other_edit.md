@@ -15,7 +15,7 @@ The first form had two faults. The comment came last, so a large file was sent t
 
 **Cost.** Four bytes a load. Two runs of the command now differ in their second line.
 
-**What is left.** Two copies of one export, or two exports over HTTP, are byte for byte what one file would be after two edits. So no fix is possible: O19 promises that one file can be edited and loaded again and again, and the gateway gets the same bytes in the same order in both cases. It must take both or break that promise. A change of a TTL alone is not guarded in a zone that takes the file.
+**What was left, until [the file's place was sent](copy-of-an-export-undoes-its-edit.md).** Two copies of one export, or two exports over HTTP, are byte for byte what one file would be after two edits. So no fix seemed possible: O19 promises that one file can be edited and loaded again and again, and the gateway gets the same bytes in the same order in both cases. It must take both or break that promise. A change of a TTL alone is not guarded in a zone that takes the file.
 
 ## What an independent check then tried
 

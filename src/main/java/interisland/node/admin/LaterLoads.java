@@ -1,11 +1,13 @@
 package interisland.node.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.origin.zones.Provenance;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
-/** Guards what loads have added or deleted since a file was exported. */
+/** Guards what loads have added, deleted or changed since a file was exported. */
 final class LaterLoads {
   private record RecordSet(Name owner, int type) {
     static RecordSet of(Rr record) {
@@ -47,8 +49,18 @@ final class LaterLoads {
   /** Whether the file comes from a signer. Any other must keep what a signer has derived. */
   private final boolean signed;
 
+  /** The records to which the load gives another TTL, with that TTL. */
+  private final Set<Rr> retimed;
+
+  /** One of those that the zone has had, and lost, since the export. */
+  private @Nullable Rr earlierTtl;
+
   private LaterLoads(Delta load) {
     signed = Admission.has(load.adds(), Type.RRSIG);
+    Set<Rr> deleted =
+        load.deletes().stream().filter(this::counts).map(Rr::essence).collect(toSet());
+    retimed =
+        load.adds().stream().filter(record -> deleted.contains(record.essence())).collect(toSet());
   }
 
   /** Refuses a load that undoes such a change, unless its file is the one that made it. */
@@ -57,11 +69,15 @@ final class LaterLoads {
     if (base == null || base.isSameVersion(made.version())) {
       return;
     }
-    boolean sameFile = made.mayBeLastFile(base);
+    boolean sameFile = made.isLastFile(base);
     if (sameFile && load.deletes().isEmpty()) {
       return;
     }
     OptionalLong exported = history.sequenceOf(base);
+    if (exported.isEmpty() && !sameFile && made.mayBeLastFile(base)) {
+      throw refusal(
+          base, "may be a copy of a file whose loads the history here no longer shows", load);
+    }
     LaterLoads since = new LaterLoads(load);
     history.edits(exported.orElseGet(history::oldest), held.head().sequence(), since::take);
 
@@ -89,6 +105,18 @@ final class LaterLoads {
           base,
           "still has `%s`, which another file has deleted since".formatted(revived.get()),
           load);
+    }
+    if (!sameFile && since.earlierTtl != null) {
+      throw refusal(
+          base,
+          "still has `%s`, whose TTL another file has changed since".formatted(since.earlierTtl),
+          load);
+    }
+    // The history lacks the SOA that was exported, so it cannot show whose edit this is.
+    if (!sameFile
+        && exported.isPresent()
+        && !Serials.with(requireNonNull(held.soa()), load.serial()).equals(load.soa())) {
+      throw refusal(base, "differs in the SOA, which another file may have changed since", load);
     }
     if (signaturesOfSoa(load.adds()).anyMatch(since.outdated::contains)) {
       throw refusal(base, "still has the signature of an earlier SOA, so it needs signing", load);
@@ -123,6 +151,7 @@ final class LaterLoads {
 
   private void take(Delta change) {
     signaturesOfSoa(change.deletes()).forEach(outdated::add);
+    change.deletes().stream().filter(retimed::contains).forEach(record -> earlierTtl = record);
     change.deletes().forEach(record -> move(record.essence(), gained, dropped));
     change.adds().forEach(record -> move(record.essence(), dropped, gained));
   }
@@ -135,8 +164,8 @@ final class LaterLoads {
   }
 
   /**
-   * Exports of one version share a base, so only its records show that a file is the one that was
-   * loaded. It keeps some that were added, or has a new value for each. A signed file and its
+   * A copy may have been put in the loaded file's place, so its records too must show that it is
+   * that file. It keeps some that were added, or has a new value for each. A signed file and its
    * unsigned source are two files.
    */
   private boolean areContinuedBy(Delta load, List<Rr> lost) {

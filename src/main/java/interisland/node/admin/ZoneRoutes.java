@@ -1,8 +1,10 @@
 package interisland.node.admin;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -43,6 +45,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -185,6 +188,14 @@ public final class ZoneRoutes implements RouteGroup {
         .orElse(text.base());
   }
 
+  /** A file that the call does not name may be anybody's copy, so it is like no other. */
+  private long fileNumber(Call call) {
+    String name = call.header(ZoneUpload.FILE_HEADER);
+    return name == null || name.isBlank()
+        ? random.nextLong()
+        : ByteBuffer.wrap(Sha256.of(name.getBytes(UTF_8))).getLong();
+  }
+
   private boolean isOwn(@Nullable Zone zone) {
     return zone != null && zone.info().origin().equals(island.state().island());
   }
@@ -227,7 +238,8 @@ public final class ZoneRoutes implements RouteGroup {
     boolean hidden = call.flag("hidden");
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone file = received.zone();
-    Base base = base(call, received);
+    Base named = base(call, received);
+    Base base = named == null ? null : named.inFile(fileNumber(call));
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));

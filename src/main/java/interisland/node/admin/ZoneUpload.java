@@ -30,6 +30,9 @@ public final class ZoneUpload {
   /** Has the base with its copy's number, which 0.5 would refuse in a parameter. */
   public static final String BASE_HEADER = "Interisland-Base";
 
+  /** Any name for the loaded file that its copies do not share. */
+  public static final String FILE_HEADER = "Interisland-File";
+
   static final int MAX_TEXT_BYTES = 256 << 20;
   static final int MAX_PART_BYTES = 2 << 20;
 

@@ -50,6 +50,12 @@ public record Provenance(
     return lastFile == null || lastFile.mayBeSameExport(base);
   }
 
+  /** Whether it has, and nothing suggests that this file is a copy of that one. */
+  public boolean isLastFile(Base base) {
+    return mayBeLastFile(base)
+        && (lastFile == null || lastFile.file() == 0 || lastFile.file() == base.file());
+  }
+
   /** Whether the base is that of a fresh export, or of the file that was loaded last. */
   private boolean isCurrent(@Nullable Base base) {
     return base != null

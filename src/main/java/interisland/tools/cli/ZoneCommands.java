@@ -2,7 +2,10 @@ package interisland.tools.cli;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
 import interisland.tools.client.ApiException;
@@ -51,6 +54,7 @@ final class ZoneCommands {
   /** Reads the file here, so that its faults name it and its $INCLUDEs are found. */
   abstract static class FromFile extends Order {
     private static final long LARGE_FILE_BYTES = 8 << 20;
+    private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
     @Parameters(paramLabel = "FILE", description = "A zone file.")
     private Path file = Path.of("");
@@ -123,7 +127,10 @@ final class ZoneCommands {
       return upload(
           base == null
               ? target.authorized()
-              : target.authorized().withHeader(ZoneUpload.BASE_HEADER, base.toString()),
+              : target
+                  .authorized()
+                  .withHeader(ZoneUpload.BASE_HEADER, base.toString())
+                  .withHeader(ZoneUpload.FILE_HEADER, fileName()),
           out -> {
             ZoneUpload.write(source, out);
             step("[2/2] waiting for the island");
@@ -135,6 +142,23 @@ final class ZoneCommands {
                       .stream(),
                   query.stream())
               .toArray());
+    }
+
+    /** Stands for this machine, user and path. A pipe may give any file, so it has no name. */
+    private String fileName() {
+      try {
+        String place =
+            String.join(
+                "\n",
+                Files.readAllLines(HOST_NAME, ISO_8859_1).toString(),
+                System.getProperty("user.name"),
+                file.toRealPath().toString());
+        return Files.isRegularFile(file)
+            ? HexFormat.of().formatHex(Sha256.of(place.getBytes(UTF_8)))
+            : "";
+      } catch (IOException _) {
+        return "";
+      }
     }
 
     private void warn(String text) {

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chain the start of that version's hash chain, which no other history shares
  * @param copy tells exports of one version apart, and is 0 if the file does not say
+ * @param file tells copies of one export apart by where they were loaded from, and is 0 outside a
+ *     load. It is no part of the base's text, which a copy would share
  */
-public record Base(int serial, long chain, int copy) {
+public record Base(int serial, long chain, int copy, long file) {
   /** How an export's comment begins. The base follows. */
   public static final String MARK = "; interisland: base ";
 
@@ -31,6 +33,14 @@ public record Base(int serial, long chain, int copy) {
 
   public Base(int serial, long chain) {
     this(serial, chain, 0);
+  }
+
+  public Base(int serial, long chain, int copy) {
+    this(serial, chain, copy, 0);
+  }
+
+  public Base inFile(long number) {
+    return new Base(serial, chain, copy, number);
   }
 
   public static Base of(Rr soa, Head head) {

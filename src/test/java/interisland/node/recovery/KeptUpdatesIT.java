@@ -1,7 +1,10 @@
 package interisland.node.recovery;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.tools.client.ApiClient;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import interisland.zone.file.Base;
@@ -9,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,6 +305,78 @@ class KeptUpdatesIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyOfAnExportUndoesNoEditOfTheOriginal(boolean updated) throws Exception {
+    try (Drill drill = Drill.alone("copied-export-" + updated, 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, BARN, "silo A 10.0.0.2")).ok();
+      if (updated) {
+        drill.add("earth-1", LAPTOP);
+      }
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      List<UnaryOperator<String>> edits =
+          List.of(
+              text -> text + "pump.farm.earth. 60 A 10.0.0.3\n",
+              text -> text.replaceFirst("barn.*", ""),
+              text -> text.replace("silo.farm.earth. 60", "silo.farm.earth. 5"),
+              text -> text.replace(" 3600 ", " 7200 "));
+      int serial = 3;
+      for (UnaryOperator<String> edit : edits) {
+        lab.command("zone", "load", edited(drill, edit.apply(export), serial++, "alpha")).ok();
+        assertThat(lab.command("zone", "load", copied(drill, export, 99, "alpha")).err())
+            .contains("the file was exported at serial");
+        export = edit.apply(export);
+      }
+
+      // A copy that undoes nothing is taken, and from then on it is the zone's file.
+      export += "alpha.farm.earth. 60 A 10.0.0.9\n";
+      lab.command("zone", "load", copied(drill, export, 10, "beta")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, export, 11, "gamma")).err())
+          .contains("beta.farm.earth.");
+      lab.command("zone", "load", copied(drill, export, 11, "gamma")).ok();
+    }
+  }
+
+  @Test
+  void overHttpOnlyTheSameNamedFileUndoesALoad() throws Exception {
+    try (Drill drill = Drill.alone("http-exports", 1)) {
+      drill.lab().command("zone", "add", farm(drill, 1)).ok();
+      drill.add("earth-1", LAPTOP);
+      String export =
+          drill.lab().command("zone", "export", "farm.earth.").ok().replaceFirst(".* copy .*", "")
+              + "pump.farm.earth. 60 A 10.0.0.3\n";
+      ApiClient nameless = drill.client("earth-1");
+      ApiClient mine = nameless.withHeader("Interisland-File", "mine");
+      load(nameless, edited(drill, export, 3, "alpha"));
+      assertThatThrownBy(() -> load(nameless, edited(drill, export, 4, "beta")))
+          .hasMessageContaining("alpha.farm.earth.");
+
+      String more = export + "alpha.farm.earth. 60 A 10.0.0.9\n";
+      load(nameless, edited(drill, more, 4, "beta"));
+      load(mine, edited(drill, more + "beta.farm.earth. 60 A 10.0.0.9\n", 5, "gamma"));
+      Path less = edited(drill, more, 6, "beta");
+      assertThatThrownBy(() -> load(mine.withHeader("Interisland-File", "yours"), less))
+          .hasMessageContaining("gamma.farm.earth.");
+      load(mine, less);
+    }
+  }
+
+  @Test
+  void aCopyIsRefusedIfTheHistoryCannotShowWhatTheOriginalDid() throws Exception {
+    try (Drill drill = Drill.alone("copy-after-restore", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, BARN)).ok();
+      lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, export.replaceFirst("barn.*", ""), 2, "alpha"))
+          .ok();
+      restore(drill);
+      Path copy = copied(drill, export, exportedSerial(lab) + 1, "alpha");
+      assertThat(lab.command("zone", "load", copy).err()).contains("may be a copy");
+    }
+  }
+
   @Test
   void anUnsignedExportThatHasTheKeyDoesNotStripTheSignatures() throws Exception {
     try (Drill drill = Drill.alone("stripped", 1)) {
@@ -427,6 +503,16 @@ class KeptUpdatesIT {
         export.replaceFirst(" \\d+ 600 ", " " + serial + " 600 ")
             + host
             + ".farm.earth. 60 A 10.0.0.9\n");
+  }
+
+  /** As {@link #edited}, at another path. */
+  private static Path copied(Drill drill, String export, int serial, String host)
+      throws IOException {
+    return Files.copy(edited(drill, export, serial, host), drill.file("copy"), REPLACE_EXISTING);
+  }
+
+  private static void load(ApiClient client, Path file) throws IOException {
+    var _ = client.post("/v1/admin/zones/load?zone=farm.earth.", Files.readAllBytes(file));
   }
 
   private static int exportedSerial(RunningLab lab) {
