@@ -70,3 +70,11 @@ The script passed, and a shift outlasted a restore from a backup that had it. An
 **Tests.** `LeapBeforePrimaryTest.aPrimaryBelowTheLeapIsRefused` and its two neighbours, `CeilingsIT.aZoneThatHasLeaptIsNotPutUnderAPrimaryThatGivesNoSerial`, and the script `primary_below_leap_denies_names`.
 
 **What is left.** The same primary is still not followed unaided, so the expected failure `KW4` stays. A zone is still served and ages under `primary-behind` if it was already waiting, if its primary has other records at the very same serial or goes back later, or if the island was never restored.
+
+## What an independent check then tried
+
+An independent check found no wrong answer. All 15 scripts that use both `restore` and `primary add` passed. An order for a primary that replied REFUSED was refused, and so was one for a silent primary, after 38 seconds under load. The serial stayed. A wrong TSIG key was refused. With the right key the order was accepted, but the copy waited, as the test's serial was above the ceiling. It did not try a follower, two addresses or zone uploads.
+
+## The refusal's advice
+
+Every refusal advised `zone remove` and `rewind`, even for a silent primary or a wrong key. To follow that advice would remove a sound zone. It is now given only when an older serial was seen. `LeapBeforePrimaryTest.aPrimaryThatGivesNoSerialIsRefused` failed without that.

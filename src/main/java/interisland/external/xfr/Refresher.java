@@ -141,11 +141,17 @@ public final class Refresher {
         .handle(
             (offer, failure) -> {
               if (failure != null) {
-                throw unfit(held, "gives none (" + DnsClient.explain(failure) + "). Mend that");
+                throw unfit(
+                    held,
+                    "gives none ("
+                        + DnsClient.explain(failure)
+                        + "). Mend that, and repeat this order");
               }
               if (!Serials.isAtLeast(offer.serial(), Serials.of(held))) {
-                String theirs = Integer.toUnsignedString(offer.serial());
-                throw unfit(held, "has " + theirs + ". Raise the serial there above ours");
+                throw unfit(
+                    held,
+                    "has %s. Raise the serial there above ours, and repeat this order. To take an older serial instead, give `zone remove`, this order, and `interisland rewind %s`"
+                        .formatted(Integer.toUnsignedString(offer.serial()), apex));
               }
               return true;
             });
@@ -154,8 +160,7 @@ public final class Refresher {
   private static Refusal unfit(Rr held, String finding) {
     return new Refusal(
         Refusal.Reason.CONFLICT,
-        ("%s stays this island's own zone. After a restore its serial is %s, and the primary %s, and repeat this order."
-                + " To take an older serial instead, give `zone remove`, this order, and `interisland rewind %1$s`")
+        "%s stays this island's own zone. After a restore its serial is %s, and the primary %s"
             .formatted(held.owner(), Integer.toUnsignedString(Serials.of(held)), finding));
   }
 

@@ -59,6 +59,7 @@ class LeapBeforePrimaryTest {
     markRestored();
     rig.serve("earth.", 11, WWW);
     assertThat(vet().exceptionNow()).hasMessageContaining("is 100000010, and the primary has 11");
+    assertThat(vet().exceptionNow()).hasMessageContainingAll("zone remove", "rewind earth.");
   }
 
   @Test
@@ -66,6 +67,7 @@ class LeapBeforePrimaryTest {
     markRestored();
     rig.zones.clear();
     assertThat(vet().exceptionNow()).hasMessageContaining("the primary gives none");
+    assertThat(vet().exceptionNow()).hasMessageNotContainingAny("zone remove", "rewind");
   }
 
   @ParameterizedTest
