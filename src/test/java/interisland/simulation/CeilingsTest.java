@@ -133,7 +133,6 @@ class CeilingsTest {
   }
 
   @Test
-  @KnownBug("killed-supersede")
   void soTheyDoIfItsCommandWasKilled() {
     restoreAroundSupersede(false, "killed-supersede");
   }
@@ -587,7 +586,16 @@ class CeilingsTest {
     return world.await(gateway().updater().apply(transactions));
   }
 
+  /** The steps of a plain `backup`. */
   private Path backUp() {
+    long unfinished = gateway().island().ceilings().rounds().superseding();
+    if (unfinished != 0) {
+      order(new CeilingCommand.Abandon(unfinished));
+    }
+    return save();
+  }
+
+  private Path save() {
     order(new CeilingCommand.BackingUp());
     try (var pinned = world.await(gateway().cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());
@@ -597,7 +605,7 @@ class CeilingsTest {
   private Path supersede(Jump... jumps) {
     long round = order(new CeilingCommand.Supersede(List.of(jumps)));
     world.run(1000);
-    Path backup = backUp();
+    Path backup = save();
     order(new CeilingCommand.Superseded(round));
     return backup;
   }

@@ -60,7 +60,10 @@ public final class RecoveryRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
+    router
+        .get(MEMBERS, this::members)
+        .post(MEMBERS, this::change)
+        .add("GET", BACKUP, this::backUp, "supersedes");
     ceilings.addTo(router);
     router.post(UPGRADE, this::upgrade);
   }
@@ -119,7 +122,7 @@ public final class RecoveryRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
     }
     try {
-      ceilings.beforeBackup();
+      ceilings.beforeBackup(call.flag("supersedes"));
       IslandState state = gateway.island().state();
       long now = state.clock().now();
       try (PinnedCheckpoint pinned = pin()) {
