@@ -92,7 +92,7 @@ paths:
                   answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
                   epoch: {type: integer}
         "409":
-          description: The island was restored. Read on with this after and epoch.
+          description: "The island was restored, or went back in time. Read on with this after and epoch."
           content:
             application/json:
               schema:

@@ -14,7 +14,7 @@ At first it got the 409 without `epoch` too. `TicketsTest` showed that to be wro
 
 **Cost.** That reader gets its earlier answers again.
 
-**What is left.** If the new answers pass the reader's place before its next call, nothing marks that place as old: `rollback-overtakes-a-reader`. A reader sends only a number and an epoch, and a rollback changes neither. The restore that the alarm asks for could send every reader to the start. That has not been tried.
+**What is left.** If the new answers pass the reader's place before its next call, nothing marks that place as old: `rollback-overtakes-a-reader`. [That has its own entry](rollback-overtakes-a-reader.md).
 
 ## What an independent check then tried
 

@@ -19,6 +19,9 @@ No rule serves every reader. The script's calls are `after=5`, `0`, `30` and `20
 
 **Still open** (`second-reader-at-first-readers-place`). An old place that the first reader has also been at is taken. A reader that waits for each answer has been at all of them.
 
+**Why it stays.** Take a restore, three answers, and the calls `after=0`, `after=3` and `after=3`. The last is the first reader's next poll, or the second reader's first call. Both come from one address with the same bytes.
+A refusal sends the lone reader back at every poll, and a 200 loses the second reader's answers. Only numbers that are never used twice would tell them apart. The island does not know the highest lost number, so it would have to leap, and an inbox promises numbers without gaps. A cookie would be `epoch` by another name.
+
 ## What an independent check then tried
 
 An independent check ran a lone reader without `epoch` through a restore, and through a restore under 0.5.0 followed by the upgrade. It got every answer in both. The fix caused one bug: a reader that has read to the empty page, and starts again from the place before its last answers, gets a second 409. It then handled 20 answers twice, which it does not under 0.5.0.

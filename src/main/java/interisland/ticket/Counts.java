@@ -92,6 +92,16 @@ final class Counts {
    */
   void restored(long epoch) {
     numbers.restored(epoch);
+    startSweepsOver();
+  }
+
+  /** The same after a rollback. */
+  void wentBack(long time) {
+    numbers.wentBack(time);
+    startSweepsOver();
+  }
+
+  private void startSweepsOver() {
     numbers.highestForgotten = 0;
     sweptAt = 0;
     cursor = FIRST;

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * Turns an answer's place in its inbox into the seq that readers see. The island may have given out
  * numbers that it no longer knows of. After a restore, it sends a reader who is past the backup's
  * end back there. If it has only forgotten an idle inbox, it numbers on from the next reader's seq.
- * The state loop owns it.
+ * After a rollback it sends every reader to the start. The state loop owns it.
  */
 final class InboxNumbers {
   private static final byte[] RESTORED = TicketTable.RESTORED.key().toBytes();
@@ -51,6 +51,9 @@ final class InboxNumbers {
   private final Store store;
   private long restore;
 
+  /** What {@link #restore} became when a rollback was last found, or 0. Earlier runs are void. */
+  private long rollback;
+
   /** The highest seq of any inbox forgotten since the last restore. {@link Counts} stores it. */
   long highestForgotten;
 
@@ -58,12 +61,26 @@ final class InboxNumbers {
     this.store = store;
     readers = new ReaderPlaces(store);
     byte[] restored = store.get(RESTORED);
-    restore = restored == null ? 0 : new ByteReader(restored).varint();
+    if (restored != null) {
+      ByteReader in = new ByteReader(restored);
+      restore = in.varint();
+      rollback = in.remaining() == 0 ? 0 : in.varint();
+    }
   }
 
   void restored(long epoch) {
-    restore = epoch;
-    store.put(RESTORED, new ByteWriter().varint(epoch).toBytes());
+    restore = rollback == 0 ? epoch : Math.max(epoch, restore + 1);
+    ByteWriter row = new ByteWriter().varint(restore);
+    store.put(RESTORED, (rollback == 0 ? row : row.varint(rollback)).toBytes());
+  }
+
+  /**
+   * The island has gone back to a moment that it does not know, so any seq may have stood for
+   * another answer. The numbers get an epoch of their own, which is the present time.
+   */
+  void wentBack(long time) {
+    rollback = Math.max(time, restore + 1);
+    restored(rollback);
   }
 
   /** Notes that an inbox has grown to this place. */
@@ -97,7 +114,7 @@ final class InboxNumbers {
     List<Run> runs = runs(inbox);
     List<Numbered> numbered = numbered(runs, size);
     Numbered newest = numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast();
-    boolean open = runs.getLast().lead == OPEN;
+    boolean open = size > 0 && runs.getLast().lead == OPEN;
     if (newest.last == 0 && after <= highestForgotten) {
       return new Start(0, 0, open, after == 0 ? 0 : restore);
     }
@@ -205,6 +222,13 @@ final class InboxNumbers {
 
   /** An inbox's runs. There is at least one, and only the last may be open. */
   private List<Run> runs(byte[] inbox) {
+    List<Run> runs = storedRuns(inbox);
+    return runs.getLast().restore < rollback
+        ? new ArrayList<>(List.of(new Run(1, OPEN, rollback)))
+        : runs;
+  }
+
+  private List<Run> storedRuns(byte[] inbox) {
     byte[] row = highestForgotten == 0 && restore == 0 ? null : store.get(key(inbox));
     List<Run> runs = new ArrayList<>();
     if (row == null || row.length == 0) {

@@ -192,14 +192,17 @@ public final class TicketReader {
     if (followed) {
       counts.numbers.requireReaderAt(inbox, counts.inboxSize(inbox), place.after);
     }
-    List<Ticket> page = ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE);
+    List<Slip> page =
+        ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE).stream()
+            .map(this::slip)
+            .toList();
     if (page.isEmpty() && start.resumes()) {
       return replica
           .propose(new TicketCommand.Resume(inbox, place.after))
           .thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
     }
     if (followed) {
-      long through = page.isEmpty() ? place.after : slip(page.getLast()).seq();
+      long through = page.isEmpty() ? place.after : page.getLast().seq();
       if (counts.numbers.readers.isNews(inbox, place.after, through)) {
         return replica
             .propose(new TicketCommand.Read(inbox, place.after, through))
@@ -227,8 +230,9 @@ public final class TicketReader {
         .anyMatch(first -> ticketStore.answerAt(inbox, first) != null);
   }
 
-  private CompletableFuture<InboxPage> deliver(List<Ticket> page, InboxNumbers.Start start) {
-    return collect(page).thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
+  private CompletableFuture<InboxPage> deliver(List<Slip> page, InboxNumbers.Start start) {
+    return withZones(page)
+        .thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
   }
 
   /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */

@@ -25,7 +25,7 @@ enum TicketTable {
   INBOX_BASES(14),
   /** The present {@link Era}. */
   ERA(15),
-  /** The epoch that began with the last restore. */
+  /** The epoch that began with the last restore or rollback; see {@link InboxNumbers}. */
   RESTORED(16),
   /** The last ticket that was issued before an operator dropped names. */
   UNPINNED(17),

@@ -114,6 +114,12 @@ public final class Tickets implements StateModule<TicketCommand> {
     ticketStore().counts.restored(replica.epoch());
   }
 
+  /** Another island has shown that ours went back in time. Readers may be past newer answers. */
+  public void wentBack() {
+    ticketStore().counts.wentBack(replica.time());
+    watchers.wakeAll();
+  }
+
   /** From now on, nobody without this secret can work out the IDs that this node gives out anew. */
   public void useSecret(byte[] islandSecret) {
     nodeSecret = derive(islandSecret);

@@ -332,6 +332,33 @@ class AnsweredTicketsTest {
   }
 
   @Test
+  void aRollbackThatWasFoundSendsEachReaderBackOnceThoughARestoreFollows(@TempDir Path folder) {
+    restore(2);
+    answer(4);
+    assertThat(read(0, 0).epoch()).isEqualTo(2);
+    mars.replica.entry(() -> mars.tickets.ticketStore().counts.wentBack(100));
+    mars.replica.restart(folder);
+
+    assertSentBack(() -> read(3), 0, 0);
+    assertThat(read(0, 0).epoch()).isEqualTo(100);
+    assertSentBack(() -> read(3, 2), 0, 0);
+    assertThat(read(3, 100).slips()).hasSize(1);
+
+    restore(50); // the clocks were ahead
+    answer(1);
+    assertThat(read(4, 100).slips()).hasSize(1);
+    assertThat(read(5, read(4, 100).epoch()).slips()).isEmpty();
+    assertSentBack(() -> read(3, 2), 0, 0);
+  }
+
+  @Test
+  void anEmptyInboxIsReadWithoutAWriteAfterARollback() {
+    mars.replica.entry(mars.tickets::wentBack);
+    mars.replica.diskFull = true;
+    assertThat(read(0)).isEmpty();
+  }
+
+  @Test
   void aSecondReaderIsKnownByItsEpoch() {
     answer(2);
     restore(2);

@@ -124,6 +124,10 @@ final class PeerStreams {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean startedOverForThem;
 
+  /** Whether another island has shown a rollback, and these streams have not restarted since. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean mayShowKnownRollback;
+
   /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 

@@ -80,6 +80,7 @@ final class StreamState {
   private final Map<Transport.Channel, Transport.Reader> readers =
       new EnumMap<>(Transport.Channel.class);
   private final FadingAlarms badMessages;
+  private Runnable rollbackListener = () -> {};
   private long budget;
   private long spent;
 
@@ -118,6 +119,10 @@ final class StreamState {
 
   void listen(Transport.Channel channel, Transport.Reader reader) {
     readers.put(channel, reader);
+  }
+
+  void onRollback(Runnable listener) {
+    rollbackListener = listener;
   }
 
   void send(String to, Transport.Channel channel, byte[] message) {
@@ -509,6 +514,7 @@ final class StreamState {
   private void startOver(PeerStreams them, boolean rolledBack) {
     if (rolledBack) {
       StreamAlarms.raiseRolledBack(replica, them.island);
+      announceRollback(them);
     }
     them.startedOverForThem = !rolledBack && !them.needsRestore();
     them.startedOverAt = Math.max(them.announcedEpoch() + 1, replica.time());
@@ -516,6 +522,15 @@ final class StreamState {
     correspondents.restart(them, false);
     them.owesAck = true;
     announceRestart(them);
+  }
+
+  /** Each island may show the same rollback, but the listener hears of it once. */
+  private void announceRollback(PeerStreams witness) {
+    if (!witness.mayShowKnownRollback) {
+      List.copyOf(correspondents.all())
+          .forEach(each -> correspondents.change(each.island).mayShowKnownRollback = true);
+      rollbackListener.run();
+    }
   }
 
   private void deliverKept(PeerStreams them, Transport.Channel channel) {

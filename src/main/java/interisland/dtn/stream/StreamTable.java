@@ -126,6 +126,9 @@ final class StreamTable {
     if (them.channels.isEmpty()) {
       them.island = island;
       them.channels = freshStreams();
+      them.mayShowKnownRollback =
+          all.values().stream()
+              .anyMatch(any -> any.ourEpoch == replica.epoch() && any.needsRestore());
     } else if (them.ourEpoch != replica.epoch()) {
       restart(them, false);
       them.owesAck = true;
@@ -153,6 +156,7 @@ final class StreamTable {
     them.pulses = new Pulses();
     them.outgoingRenewed = outgoingRenewed;
     them.owesRestart = true;
+    them.mayShowKnownRollback = false;
     them.timeliness = new Timeliness();
   }
 

@@ -108,6 +108,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.circulars = new Multicast(mail, correspondents);
   }
 
+  /** The listener hears, while a command is applied, that this island has gone back in time. */
+  public void onRollback(Runnable listener) {
+    mail.onRollback(listener);
+  }
+
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */
   public void start(ConvergenceLayer wire, Loop linkLoop, RandomGenerator random) {
     surroundings = new Link.Surroundings(linkLoop, replica.clock(), random, replica.alarms(), wire);

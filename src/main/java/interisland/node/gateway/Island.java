@@ -67,6 +67,7 @@ public record Island(
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
+    transport.onRollback(tickets::wentBack);
     feeds.listen(
         new FeedListener() {
           @Override
