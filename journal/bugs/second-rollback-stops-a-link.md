@@ -1,11 +1,20 @@
-# A second return to one copy stops a link
+# A second return to one copy stopped a link
 
-**Open**, as `second-rollback-stops-a-link`. The independent check of the core found it by reading. It has not been shown on real processes.
+It has no id. The independent check of the core found it by reading.
 
-**How it shows.** All disks of an island go back to a copy, and its streams start again. The disks then go back to the same copy once more. The neighbour reads none of the island's later messages.
+**How it showed.** All disks of an island went back to a copy, and its streams started again. The disks then went back to the same copy once more. The neighbour read none of the island's later messages.
 
-**Cause.** The first restart announced a later epoch, `PeerStreams.startedOverAt`, which the copy lacks. The neighbour drops frames of an earlier epoch. The island takes the neighbour's frames for a sign of `old-epoch`, whose remedy is a restore with `--after-epoch`.
+**Cause.** The first restart announced a later epoch, `PeerStreams.startedOverAt`, which the copy lacks. The neighbour drops frames of an earlier epoch. The island took the neighbour's frames for a sign of `old-epoch`. A frame did not say whether an epoch came from a restart of the streams or from a restore.
 
-**No fix was tried.** The island could start over above any later epoch that a neighbour names. But a frame does not say whether that epoch came from a restart of the streams or from a restore. An island that a restore has replaced would then take the link from its successor. A mend needs that difference in the frames.
+**Fix.** An island that has started over gives its real epoch in its acknowledgements, and the neighbour gives it back. An island that reads its own epoch there starts over above the later one. The neighbour answers that island's old frames with an acknowledgement, and the island asks for one when it hears of a later epoch.
 
-**Test.** `TallyTest.theStreamsAlsoRestartAfterASecondReturnToOneCopy` is expected to fail.
+| other ways | why not |
+|---|---|
+| Start over above any later epoch. | An island that a restore has replaced would take the link from its successor. |
+| Announce only epochs that share their low bits with the real one. | It changes no frame. But with 16 bits the epoch can lie a minute ahead, where it would shut out a restore, and fewer bits match by chance. |
+
+**Tests.** `TallyTest.theStreamsAlsoRestartAfterASecondReturnToOneCopy`, `soTheyDoIfOnlyOneEndWrites` and `RolledBackInboxTest.soDoesASecondReturnToOneCopy` fail without the fix. `TallyTest.anIslandDoesNotTakeTheLinkFromASuccessorThatHasStartedOver` guards the other side.
+
+**Cost.** Seven bytes in each acknowledgement, from a rollback until the restore. Two copies of one island that run at once, and both hear a neighbour, take the link from each other in turn. Both raise `rolled-back`.
+
+**What is left.** A neighbour that runs 0.5, or had no acknowledgement between the two rollbacks, cannot say. The island then raises `old-epoch`, and needs the restore that both alarms ask for.

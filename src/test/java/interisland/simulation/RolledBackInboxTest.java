@@ -82,6 +82,19 @@ class RolledBackInboxTest {
     assertThatThrownBy(() -> read(3, OptionalLong.of(epoch))).hasMessageContaining("after=0");
   }
 
+  @Test
+  void soDoesASecondReturnToOneCopy() {
+    goBack();
+    ask("a.earth.", "b.earth.");
+    long epoch = read(0, OptionalLong.empty()).epoch();
+
+    goBack();
+    ask("c.earth.", "d.earth.", "e.earth.");
+
+    assertThatThrownBy(() -> read(3, OptionalLong.of(epoch))).hasMessageContaining("after=0");
+    assertThat(mars.alarms().active().toString()).doesNotContain("old-epoch");
+  }
+
   private void goBack() {
     mars.kill();
     mars.disk = copy.snapshot();

@@ -131,6 +131,10 @@ final class PeerStreams {
   /** The other island's epoch, or 0 until we have heard from it. */
   public long theirEpoch;
 
+  /** Its real epoch, if it has said that {@link #theirEpoch} is only a start over; or 0. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public long theirTrueEpoch;
+
   public boolean outgoingRenewed;
   public boolean incomingRenewed;
   public boolean owesAck;
@@ -175,7 +179,11 @@ final class PeerStreams {
     return startedOverAt > ourEpoch && !restoredSince && !startedOverForThem;
   }
 
-  void heardEpoch(long epoch) {
+  /** The tallies are those of the frame that gave the epoch, if it has any. */
+  void heardEpoch(long epoch, @Nullable Tallies theirs) {
+    if (theirs != null || epoch != theirEpoch) {
+      theirTrueEpoch = theirs == null ? 0 : theirs.trueEpoch();
+    }
     if (theirEpoch == 0) {
       channels.forEach(streams -> streams.unnamedBelow = streams.next);
     }

@@ -328,9 +328,12 @@ final class StreamState {
       StreamFrame streamFrame,
       BiConsumer<PeerStreams, StreamFrame.Piece> fragments) {
     if (streamFrame.epoch() < them.theirEpoch) {
+      // It may have forgotten that it started over, and an acknowledgement tells it.
+      them.owesAck |= them.theirTrueEpoch != 0 && streamFrame.epoch() >= them.theirTrueEpoch;
       return;
     }
-    boolean hasTallies = streamFrame.body() instanceof StreamFrame.Ack ack && ack.tallies() != null;
+    Tallies tallies = streamFrame.body() instanceof StreamFrame.Ack ack ? ack.tallies() : null;
+    boolean hasTallies = tallies != null;
     if (hasTallies && !them.tallies && them.acks > 0) {
       them.sentTallies = false; // it ran 0.5 until now, and passed over ours
     }
@@ -339,7 +342,7 @@ final class StreamState {
       replica.alarms().clear(AlarmKind.BAD_LETTER, them.island);
       them.tallies = false; // it may have been restored to 0.5
     }
-    them.heardEpoch(streamFrame.epoch());
+    them.heardEpoch(streamFrame.epoch(), tallies);
     them.tallies |= hasTallies;
 
     them.heardAt = replica.time();
@@ -365,12 +368,7 @@ final class StreamState {
         announceEarlierEpoch(them);
       }
       if (streamFrame.theirEpoch() > them.announcedEpoch()) {
-        replica
-            .alarms()
-            .raise(
-                AlarmKind.OLD_EPOCH,
-                them.island,
-                "it has met a later epoch of this island, " + streamFrame.theirEpoch());
+        hearOfLaterEpoch(them, streamFrame, tallies);
       }
       return;
     }
@@ -387,6 +385,26 @@ final class StreamState {
       case StreamFrame.Pulse pulse -> keep(them, pulse);
       case StreamFrame.Ack ack -> discharge(them, ack);
     }
+  }
+
+  /**
+   * The other island has met a later epoch of ours. That is a successor's, or a start over that we
+   * have forgotten by going back in time once more. Only its acknowledgements say which.
+   */
+  private void hearOfLaterEpoch(PeerStreams them, StreamFrame frame, @Nullable Tallies tallies) {
+    if (tallies != null && tallies.theirTrueEpoch() == them.ourEpoch) {
+      replica.alarms().clear(AlarmKind.OLD_EPOCH, them.island);
+      them.startedOverAt = frame.theirEpoch();
+      startOver(them, true);
+      return;
+    }
+    them.owesAck |= !(frame.body() instanceof StreamFrame.Ack);
+    replica
+        .alarms()
+        .raise(
+            AlarmKind.OLD_EPOCH,
+            them.island,
+            "it has met a later epoch of this island, " + frame.theirEpoch());
   }
 
   /**

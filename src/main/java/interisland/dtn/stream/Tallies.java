@@ -14,18 +14,26 @@ import org.jspecify.annotations.Nullable;
  * @param taken of what its writer has read. A sender compares that if it has written nothing since
  * @param written of what its writer has sent and awaits a word on. A receiver compares that when it
  *     gets there, so that a stream which never rests is checked too
+ * @param trueEpoch its writer's epoch, if it announces a later one since it started over; or 0
+ * @param theirTrueEpoch the same of the other island, as its writer was told
  */
 record Tallies(
     boolean renewed,
     boolean differs,
     Map<Transport.Channel, Tally.Reading> taken,
-    Map<Transport.Channel, Tally.Reading> written) {
+    Map<Transport.Channel, Tally.Reading> written,
+    long trueEpoch,
+    long theirTrueEpoch) {
   private static final int PRESENT = 1;
   private static final int RENEWED = 2;
   private static final int DIFFERS = 4;
+  private static final int TRUE_EPOCHS = 8;
 
   static Tallies of(PeerStreams them) {
-    Tallies all = new Tallies(them.outgoingRenewed, them.differs, none(), none());
+    long trueEpoch = them.announcedEpoch() == them.ourEpoch ? 0 : them.ourEpoch;
+    Tallies all =
+        new Tallies(
+            them.outgoingRenewed, them.differs, none(), none(), trueEpoch, them.theirTrueEpoch);
     for (Transport.Channel channel : StreamState.CHANNELS) {
       PeerStreams.Streams streams = them.on(channel);
       if (streams.taken != null) {
@@ -41,15 +49,30 @@ record Tallies(
   /** Null from an island that keeps none. */
   static @Nullable Tallies read(ByteReader in) {
     int flags = in.remaining() == 0 ? 0 : in.u8();
+    boolean hasEpochs = (flags & TRUE_EPOCHS) != 0;
     return (flags & PRESENT) == 0
         ? null
-        : new Tallies((flags & RENEWED) != 0, (flags & DIFFERS) != 0, readEach(in), readEach(in));
+        : new Tallies(
+            (flags & RENEWED) != 0,
+            (flags & DIFFERS) != 0,
+            readEach(in),
+            readEach(in),
+            hasEpochs ? in.varint() : 0,
+            hasEpochs ? in.varint() : 0);
   }
 
   void write(ByteWriter out) {
-    out.u8(PRESENT | (renewed ? RENEWED : 0) | (differs ? DIFFERS : 0));
+    boolean hasEpochs = trueEpoch != 0 || theirTrueEpoch != 0;
+    out.u8(
+        PRESENT
+            | (renewed ? RENEWED : 0)
+            | (differs ? DIFFERS : 0)
+            | (hasEpochs ? TRUE_EPOCHS : 0));
     writeEach(out, taken);
     writeEach(out, written);
+    if (hasEpochs) {
+      out.varint(trueEpoch).varint(theirTrueEpoch);
+    }
   }
 
   /** Whether the other island has read something else than we wrote. */

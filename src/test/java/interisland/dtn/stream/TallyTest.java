@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An island goes back in time, and has used its fragment numbers again before anyone can tell. */
 class TallyTest {
@@ -160,7 +161,6 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("second-rollback-stops-a-link")
   void theStreamsAlsoRestartAfterASecondReturnToOneCopy() {
     byte[] copy = snapshot();
     forgetOneAndSendAnother();
@@ -174,7 +174,37 @@ class TallyTest {
     send(a, 4, 10);
     space.run(10 * MINUTE);
 
-    assertThat(read).as("second-rollback-stops-a-link").anyMatch(message -> message[0] == 4);
+    assertThat(read).anyMatch(message -> message[0] == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soTheyDoIfOnlyOneEndWrites(boolean theEndThatWentBack) {
+    byte[] copy = snapshot();
+    forgetOneAndSendAnother();
+    space.run(2 * MINUTE);
+
+    goBackTo(copy);
+    send(theEndThatWentBack ? a : b, 3, 10);
+    space.run(2 * MINUTE);
+
+    assertThat(b.restarts("a")).isEqualTo(2);
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("rolled-back");
+  }
+
+  @Test
+  void anIslandDoesNotTakeTheLinkFromASuccessorThatHasStartedOver() {
+    changeReceiver(
+        receiver -> {
+          receiver.theirTrueEpoch = receiver.theirEpoch + 1;
+          receiver.theirEpoch += 2;
+        });
+    send(a, 3, 10);
+    send(b, 3, 10);
+    space.run(2 * MINUTE);
+
+    assertThat(a.restarts("b")).isZero();
+    assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("old-epoch");
   }
 
   @Test
