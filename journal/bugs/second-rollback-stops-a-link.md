@@ -1,6 +1,6 @@
 # A second return to one copy stopped a link
 
-It has no id. The independent check of the core found it by reading.
+Script: `second_rollback_stops_a_link`. It has no id. The independent check of the core found it by reading.
 
 **How it showed.** All disks of an island went back to a copy, and its streams started again. The disks then went back to the same copy once more. The neighbour read none of the island's later messages.
 
