@@ -1,11 +1,15 @@
-# The runbook of `skip` let an operator salvage from a lagging gateway
+# A refused `skip` let an operator salvage from a lagging gateway
 
-Found by the independent check of the repair tools, in one run with no control. It has no id. Its script always picks the lagging gateway, so it cannot show a mended text, and was not kept.
+Script: `skip_then_salvage_from_lagging_gateway_loses_updates`. It has no id. Found by the independent check of the repair tools.
 
-**How it showed.** Before the switch from 0.5, all three gateways refused a `skip` in the same words. The runbook said to force it on one that refused, and to salvage from that one. That one lagged, and four of six later updates were lost.
+**How it showed.** Before the switch from 0.5, all three gateways refused a `skip` in the same words. They and the runbook said to force it on one, and to salvage from that one. That one lagged, and four of six later updates were lost.
 
-**Cause.** A salvage reads one log. Only the runbook of `salvage` said to take the highest position.
+**Cause.** A salvage reads one log. Only the runbook of `salvage` said to take the highest position. That rule was wrong too: a deposed leader may have a longer log that lacks saved updates.
 
-**Fix.** The runbook of `skip` says so too. No code changed, so it has no test, and no independent check has tried it.
+**Fix.** A first fix changed only the runbook. Now `skip` says how to choose before it hands over to the last 0.5, and so does the preview of `salvage`. That also shows the term of the last entry, which ranks before the position, as in an election.
 
-**What is left.** The refusal comes from the last 0.5, and still names no gateway.
+**Rejected.** `salvage` cannot choose by itself. The other gateways are stopped, and their folders are on other machines.
+
+**Test.** `UpgradeFrom05IT.aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem` checks the advice and the term. The script, which took the follower, now follows the advice, and loses none of the six updates. No test has a deposed leader.
+
+**Cost.** The advice is printed for every `skip` on data of 0.5, since the refusal comes later, from another program.

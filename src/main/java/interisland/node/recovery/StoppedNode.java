@@ -4,6 +4,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
+import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
@@ -146,6 +147,11 @@ public final class StoppedNode implements AutoCloseable {
    */
   public Restoration.Salvaged salvage(Restoration.@Nullable Salvaged earlier) {
     return Restoration.salvage(config.party().name(), disk, Curves.REAL, earlier);
+  }
+
+  /** The term of the last entry that a salvage took. A later term outranks a longer log. */
+  public static long lastTerm(Restoration.Salvaged salvaged) {
+    return Checkpoint.read(salvaged.checkpoint()).manifest().mark().term();
   }
 
   /** Makes this node the only member of a new cluster. */

@@ -26,6 +26,9 @@ import picocli.CommandLine.Parameters;
     name = "salvage",
     description = "Carry an island on from one stopped gateway, when a majority is gone for good.")
 final class SalvageCommand implements Callable<Integer> {
+  static final String WHICH_SURVIVOR =
+      "Of several gateways, salvage from the one that shows the highest term, and among those the highest position. Another may lack saved updates.";
+
   @Parameters(paramLabel = "CONFIG", description = "The survivor's.")
   private Path file = Path.of("");
 
@@ -54,6 +57,7 @@ final class SalvageCommand implements Callable<Integer> {
           .forEach((zone, serial) -> held.put(zone.toString(), Integer.toUnsignedLong(serial)));
       Map<String, Object> result = new LinkedHashMap<>();
       result.put("done", accepted);
+      result.put("term", StoppedNode.lastTerm(salvaged));
       result.put("position", salvaged.position());
       result.put("holds_until", Instant.ofEpochMilli(salvaged.time()).toString());
       result.put("held_serials", held);
@@ -83,6 +87,7 @@ final class SalvageCommand implements Callable<Integer> {
       String risk = risk(config, salvaged, held);
       if (!accepted) {
         output.result(result, () -> risk);
+        output.note(WHICH_SURVIVOR);
         output.note(
             "Nothing was changed. If the other members cannot come back, give --accept-loss.");
         return Main.FAILED;
@@ -109,13 +114,14 @@ final class SalvageCommand implements Callable<Integer> {
   private static String risk(
       NodeConfig config, Restoration.Salvaged salvaged, Map<String, Long> held) {
     return """
-        %s holds the log up to position %d, which is all that it heard until at least %s.
+        %s holds the log up to position %d, of term %d, which is all that it heard until at least %s.
         %s
         What may be lost: updates after these serials, and tickets and inbox entries, that only the
         other members saved. An update that was never acknowledged may take effect."""
         .formatted(
             config.node(),
             salvaged.position(),
+            StoppedNode.lastTerm(salvaged),
             Instant.ofEpochMilli(salvaged.time()),
             NewEpoch.table(
                 List.of("ZONE", "SERIAL"),

@@ -129,8 +129,12 @@ class UpgradeFrom05IT {
       Files.move(drill.file("before"), data);
       long position = Poison.appendBeforeCopy(data, drill.file("after"), "afterwards");
 
-      assertThat(Shell.interisland("skip", config, position).err()).contains("would also drop");
+      assertThat(Shell.interisland("skip", config, position).err())
+          .contains("would also drop", "highest term");
       Shell.interisland("skip", config, position, "--force").ok();
+      var preview = Shell.interisland("salvage", config);
+      assertThat(preview.out()).containsPattern("of term [1-9]");
+      assertThat(preview.err()).contains("highest term");
       Shell.interisland("salvage", config, "--accept-loss").ok();
       drill.start("earth-1");
       eventually(() -> drill.lab().command("resume", "--all", "--island", "earth").ok());
