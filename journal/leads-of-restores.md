@@ -35,3 +35,13 @@ Each was a trial of a few lines, run against the nearest tests.
 | The switch drops a queued `names drop` | Not run. By reading, it clears the origin's subscriptions too, and only held or outstanding names are asked for again. |
 | An empty unlisted replica when the streams start over | Not run. It is still dropped. |
 | `no-leader` beside removed gateways; a relay's switch; data of 0.1 and 0.2 | Not run. |
+
+## A second look at three that stay
+
+These were judged by reading. Each keeps its expected failure.
+
+| fault | why it stays |
+|---|---|
+| `void-backup-with-no-folder` | The file is the same whether or not a later `--supersede` made it void, and the jump that followed can be of any size. So no first serial is right for both. Only a folder or a neighbour can tell, and both are used. |
+| `forgotten-primary-that-jumped` | The backup is the same whether or not the zone was later put under a primary. The only remedy is to refuse that primary's jump until a `--supersede`, which was tried above. |
+| KW4, the same primary after `primary remove` | The leap cannot wait, since the lost life may have numbered the zone too. Once it has been shown, the primary's own serial is an older one. [Three fixes](bugs/primary_removed_and_added_is_never_followed.md) each gave a wrong answer. |

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,31 @@ class PrimaryBehindTest {
 
     assertThat(rig.earth().exists(Name.of("www.earth."))).isTrue();
     assertThat(rig.serial()).as("KW32").isGreaterThan(10);
+  }
+
+  @Test
+  @KnownBug("waiting-zone-denies-names")
+  void aZoneThatWaitsDoesNotDenyANameOfItsPrimary() {
+    rig.serve("earth.", 9, "www.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+
+    assertThat(status("www.earth.", Type.A))
+        .as("waiting-zone-denies-names")
+        .isEqualTo(Answer.Status.MISS);
+  }
+
+  @Test
+  void aZoneThatWaitsGoesOnAnsweringWhatItHas() {
+    publish(9);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    assertThat(status("earth.", Type.SOA)).isEqualTo(Answer.Status.OK);
+  }
+
+  private Answer.Status status(String name, int type) {
+    var state = rig.replica.state;
+    return Lookup.answer(state.zones().snapshot(), Name.of(name), type, state.clock().now())
+        .status();
   }
 
   @Test
