@@ -1,8 +1,10 @@
 package interisland.simulation;
 
 import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Question;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
 import java.util.ArrayList;
@@ -51,9 +53,41 @@ final class Blackout {
     }
     world.run(QUIET_MS);
 
+    List<Question> doubted = fetched.stream().filter(each -> isDoubted(survivor, each)).toList();
+    fetched.removeAll(doubted);
+    requireAnswers(survivor, fetched);
+    if (!doubted.isEmpty()) {
+      trial.referee.note(survivor + " is told that no site has joined");
+      var order = new DirectoryCommand.NoFirstSite();
+      trial.referee.expect(survivor, survivor.gateway().island().state().propose(order), _ -> {});
+      world.run(QUIET_MS);
+      requireAnswers(survivor, doubted);
+    }
+    trial.load(1000, false);
+    world.space.cutOff(site.name(), false);
+  }
+
+  /**
+   * Whether a held alias leads to an own name that does not exist, and may be a forgotten first
+   * site's. That may miss until `resume --no-wait`, which needs no link.
+   */
+  private boolean isDoubted(Machine machine, Question question) {
+    var island = machine.gateway().island();
+    Answer answer = SideZones.lookUp(machine, question.name());
+    Zone zone = island.state().view().zones().enclosing(answer.last());
+    Verdict verdict = zone == null ? null : zone.verdict(answer.last());
+    return answer.missesTarget()
+        && island.directory().awaitsFirstSite()
+        && zone != null
+        && zone.info().origin().equals(site.name())
+        && verdict != null
+        && verdict.kind() == Verdict.Kind.ABSENT;
+  }
+
+  private void requireAnswers(Machine survivor, List<Question> questions) {
     Answers answers = trial.hosts(site).answers;
     Answers.Before before = answers.begin();
-    for (Question question : fetched) {
+    for (Question question : questions) {
       Answer answer = SideZones.lookUp(survivor, question.name());
       if (answer.status() == Answer.Status.MISS) {
         throw new Violation(
@@ -61,8 +95,6 @@ final class Blackout {
       }
       answers.judge(survivor, before, question, Reply.of(answer));
     }
-    trial.load(1000, false);
-    world.space.cutOff(site.name(), false);
   }
 
   private List<Question> fetched(Machine machine) {
