@@ -14,7 +14,15 @@
 
 **A wrong guess.** Stopping only `Need.allOf` left eight requests, since a preload's wish also passes on to its target.
 
-**Left.** By reading, two DNAMEs that lengthen each other's names are still followed to the longest name.
+## Two DNAMEs
+
+Two that lengthen each other's names were still followed to the longest name, with 122 to 244 requests.
+
+**Fix.** `Need.isEndless` follows the DNAMEs themselves, each to one that redirects all below its target, and stops at a circle that lengthens names. A partial replica knows a DNAME only from a held name, so it looks for the names of earlier rounds.
+
+**Tests.** `WantedNamesTest.dnamesThatLengthenEachOthersNamesAreNotFollowedOnAndOn`, seen to fail without the fix, allows four requests. `aChainThatPassesADnameTwiceAndEndsIsFollowed` shows why stopping at any repeated DNAME would be wrong.
+
+**Cost.** A few more reads of the table for each held name under a DNAME. A host's ticket still follows such a chain for its 32 aliases, as in 0.5.0.
 
 ## What an independent check then tried
 

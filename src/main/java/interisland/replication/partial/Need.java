@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.replication.partial.serve.ReplyWriter;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
@@ -36,28 +37,69 @@ record Need(@Nullable Zone zone, Name name) {
         needs.add(new Need(zones.get(proof.apex()), proof.name()));
       }
       Verdict verdict = zone.verdict(link);
-      link = verdict == null || isEndless(verdict) ? null : ReplyWriter.target(link, verdict);
+      Name target = verdict == null ? null : ReplyWriter.target(link, verdict);
+      link = target == null || isEndless(zones, link) ? null : target;
     }
     return needs;
   }
 
   /** Whether an alias's target is missing, and the chain could come to an end. */
   static boolean lacksTarget(Zones zones, Answer answer) {
-    if (!answer.missesTarget()) {
-      return false;
-    }
-    Name alias = answer.chain().get(answer.chain().size() - 2);
-    Zone zone = zones.enclosing(alias);
-    Verdict verdict = zone == null ? null : zone.verdict(alias);
-    return verdict == null || !isEndless(verdict);
+    return answer.missesTarget()
+        && !isEndless(zones, answer.chain().get(answer.chain().size() - 2));
   }
 
-  /** Whether a DNAME leads below itself, so that each target has another. */
-  private static boolean isEndless(Verdict verdict) {
-    return verdict.kind() == Verdict.Kind.REDIRECTED
-        && verdict.records().stream()
-            .filter(record -> record.type() == Type.DNAME)
-            .anyMatch(record -> Name.fromWire(record.data()).isWithin(record.owner()));
+  /**
+   * Whether DNAMEs send all of each other's names round in a circle that lengthens them, so that
+   * each target has another. One that leads below itself is the smallest such circle.
+   */
+  private static boolean isEndless(Zones zones, Name name) {
+    List<Name> owners = new ArrayList<>();
+    boolean lengthens = false;
+    for (Redirect step = Redirect.of(zones, name);
+        step != null && owners.size() <= ReplyWriter.MAX_ALIAS_DEPTH; ) {
+      owners.add(step.owner);
+      Name target = step.target;
+      if (owners.stream().anyMatch(target::isWithin)) {
+        return lengthens || !owners.contains(target);
+      }
+      step = step.next(zones);
+      lengthens |= step != null && !step.owner.equals(target);
+    }
+    return false;
+  }
+
+  /** A held name, and the DNAME above it. */
+  private record Redirect(Name name, Name owner, Name target) {
+    static @Nullable Redirect of(Zones zones, Name name) {
+      Zone zone = zones.enclosing(name);
+      Verdict verdict = zone == null ? null : zone.verdict(name);
+      return verdict == null || verdict.kind() != Verdict.Kind.REDIRECTED
+          ? null
+          : verdict.records().stream()
+              .filter(record -> record.type() == Type.DNAME)
+              .map(dname -> new Redirect(name, dname.owner(), Name.fromWire(dname.data())))
+              .findFirst()
+              .orElse(null);
+    }
+
+    /**
+     * A DNAME that redirects all below this one's target. A partial replica shows it only with a
+     * held name, such as one from an earlier round, which had fewer of this name's labels.
+     */
+    @Nullable Redirect next(Zones zones) {
+      byte[] wire = name.wire();
+      for (int kept = 0;
+          kept <= wire.length - owner.length() && kept + target.length() <= Name.MAX_BYTES;
+          kept += wire[kept] + 1) {
+        ByteWriter below = new ByteWriter().raw(wire, 0, kept).raw(target.wire());
+        Redirect found = of(zones, Name.fromWire(below.toBytes()));
+        if (found != null && target.isWithin(found.owner)) {
+          return found;
+        }
+      }
+      return null;
+    }
   }
 
   /** The type whose lookup reads this verdict. */

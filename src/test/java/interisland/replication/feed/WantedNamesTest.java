@@ -152,6 +152,31 @@ class WantedNamesTest {
     assertThat(partials.requestsSent()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"x.e.luna., y.d.earth.", "e.luna., y.d.earth.", "x.e.luna., d.earth."})
+  void dnamesThatLengthenEachOthersNamesAreNotFollowedOnAndOn(String there, String back) {
+    earth.change("earth.", List.of(), "d.earth. 60 IN DNAME " + there);
+    luna.change("luna.", List.of(), "e.luna. 60 IN DNAME " + back);
+    preload("www.d.earth.");
+    IntStream.range(0, 4).forEach(_ -> contact());
+
+    assertThat(partials.requestsSent()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aChainThatPassesADnameTwiceAndEndsIsFollowed() {
+    earth.change("earth.", List.of(), "d.earth. 60 IN DNAME luna.");
+    luna.change(
+        "luna.",
+        List.of(),
+        "e.luna. 60 IN DNAME far.away.d.earth.",
+        "www.far.away.luna. 60 IN A 10.0.0.1");
+    preload("www.e.d.earth.");
+    IntStream.range(0, 4).forEach(_ -> contact());
+
+    assertThat(status("www.e.d.earth.", Type.A)).isEqualTo(Status.OK);
+  }
+
   @Test
   void aHeldNameDoesNotGiveWayToTheCopyThatWasKeptForAnotherIsland() {
     luna.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
