@@ -9,6 +9,7 @@ Cause: Inquiry.read takes the gateway's own answer for a confirmation: only over
   serves the fetched copy also to the very resolver that it is fetched from.
 With --first the resolver is a BIND that forwards earth. to the gateway with BIND's default, `forward first`, and lab.earth. is delegated from the
   start. The first fetch is right, as BIND iterates after the gateway's SERVFAIL. The child then changes the address, which never arrives.
+With --alias the name is an alias of the old address, and Unbound has it cached.
 With --control Unbound has a stub-zone in place of the forward-zone.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
@@ -30,8 +31,11 @@ open("lab.db", "w").write(
 bind(
     CHILD, body=f'zone "lab.earth" {{ type primary; file "{D}/lab.db"; allow-update {{ any; }}; }};'
 )
+BEFORE = (
+    f"www.lab 15 CNAME old\nold 15 A {OLD}\n" if "--alias" in sys.argv else f"www.lab 15 A {OLD}\n"
+)
 federation(
-    {"earth.": plain("earth.", CUT if FIRST else f"www.lab 15 A {OLD}\n")},
+    {"earth.": plain("earth.", CUT if FIRST else BEFORE)},
     earth_more="--suffix earth.,.",
 )
 if FIRST:

@@ -14,6 +14,14 @@ Script: `removed_override_brings_back_old_address`, and KO19. Found by an indepe
 
 **What is left.** The new address is still not stored for the override's TTL and a day. Storing it on a witnessed look was weighed and rejected: a cache keeps each type apart, so it can have the override's address beside real denials, and the override would leave the island. For the same reason, a name that was pinned before it could be fetched stays `refused` elsewhere.
 
+`OutsideTest.aNameThatMovedToTheAddressOfItsOverrideHasItOnceThatHasEnded` is expected to fail, as `moved-to-its-override`. Three more ways were weighed, and none was built:
+
+| way | why not |
+|---|---|
+| Believe the address once the override's TTL has passed. | A resolver that raises TTLs or serves expired records gives the same bytes for the override. It would leave the island as a fresh answer. |
+| Believe it once its TTL is seen to rise, which shows a new fetch. | So does a change between two caches behind one address, or to the TTL of an expired record. |
+| Stop serving the old address. | If the reply is only the cached override, every island loses a right address. |
+
 ## What an independent check then tried
 
 An independent check read the change and ran the script. The old address was marked within a second of the removal. A name pinned to its real address was not tried.

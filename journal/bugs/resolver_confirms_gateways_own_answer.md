@@ -13,8 +13,19 @@ That alone passed with BIND and failed with Unbound, where the name had been tak
 
 **Cost.** One more query for each such look. Names also age if the resolver gets them from another federation's gateway.
 
-**What is left.** Nothing is denied at an alias, so its echo carries no such sign.
-`OutsideTest.theGatewaysOwnAnswerConfirmsNoAlias` is expected to fail, as `echo-without-a-denial`.
+## An alias
+
+Nothing is denied at an alias, so its echo carried no such sign (`echo-without-a-denial`, and the script with `--alias`).
+
+**Fix.** A resolver forwards whole subtrees. So `EchoWatch` asks for CNAME at `_interisland.` and the alias. A gateway denies that query at once under a resolver's zone, with the made-up SOA, and issues no ticket. An alias that has changed is taken whatever that reply says.
+
+**Test.** `OutsideTest.theGatewaysOwnAnswerConfirmsNoAlias`, seen to fail without the fix. Its mock resolver used to echo the one name alone. It now passes the subtree to the gateway's real responder, and the test also demands a fresh alias before and after.
+
+**Ways not taken.** A resolver follows its cached alias for any other type at the name, and asks nobody. A TTL or the case of a letter does not survive a cache.
+
+**Cost.** One more query for each look at a held alias, which the name's real servers may see. An alias from a resolver's own local data is marked stale if the names below it are forwarded to a gateway.
+
+**What is left.** An alias of over 242 bytes has no room for the label. A gateway that runs 0.5 does not deny the query.
 
 ## What an independent check then tried
 

@@ -1,6 +1,7 @@
 package interisland.external.resolver;
 
 import interisland.dns.Name;
+import interisland.zone.lookup.Delegations;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -9,8 +10,8 @@ import java.util.function.Function;
 
 /**
  * Finds the held names that the resolver gets from a gateway, where their looks bring no denial to
- * show it. It asks for CNAME, which a gateway denies for any name but an alias. No look waits for
- * that. The state loop owns it.
+ * show it. It asks for CNAME, which a gateway denies for any name but an alias, and for the {@link
+ * Delegations#echoProbe} below an alias. No look waits for that. The state loop owns it.
  */
 final class EchoWatch {
   private static final int QUERIES_AT_ONCE = 4;
@@ -26,11 +27,12 @@ final class EchoWatch {
   }
 
   /** Gives whether the last reply was a gateway's, and asks again. */
-  boolean check(Name name) {
-    if (asking.add(name)) {
+  boolean check(Name name, boolean isAlias) {
+    Name asked = isAlias ? Delegations.echoProbe(name) : name;
+    if (asked != null && asking.add(name)) {
       var _ =
           window
-              .send(() -> askForAlias.apply(name))
+              .send(() -> askForAlias.apply(asked))
               .whenCompleteAsync(
                   (part, failure) -> {
                     if (asking.remove(name) && failure == null) {

@@ -19,6 +19,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -316,10 +317,7 @@ final class Fetcher {
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              if (look.held != null
-                  && !finding.witnessed()
-                  && !Admission.has(finding.verdict().records(), Type.CNAME)
-                  && echoes.check(name)) {
+              if (look.held != null && isEcho(name, look.held, finding)) {
                 return look.outdate();
               }
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
@@ -339,6 +337,14 @@ final class Fetcher {
             replica.loop())
         .thenCompose(next -> next)
         .whenComplete((_, _) -> confirmed.complete(false));
+  }
+
+  /** Whether the resolver gets a held name from a gateway. An alias that has changed is news. */
+  private boolean isEcho(Name name, Verdict held, Inquiry.Finding finding) {
+    List<Rr> found = finding.verdict().records();
+    return Admission.has(found, Type.CNAME)
+        ? held.records().containsAll(found) && echoes.check(name, true)
+        : !finding.witnessed() && echoes.check(name, false);
   }
 
   /** The replies that a look may begin with. If there are any, it counts from their time. */

@@ -1,7 +1,9 @@
 package interisland.zone.lookup;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Claim;
@@ -20,7 +22,33 @@ public final class Delegations {
   /** The server in the SOA of a zone that a recursive resolver fills. */
   public static final Name RESOLVER_SERVER = Name.of("interisland.invalid.");
 
+  /** The first label of an {@link #echoProbe}. */
+  private static final byte[] PROBE_LABEL = "\14_interisland".getBytes(US_ASCII);
+
   private Delegations() {}
+
+  /**
+   * The name just below an outside alias whose CNAME set every gateway denies over DNS, unasked. A
+   * resolver that passes that denial on gets the alias from a gateway too. Null if it is too long.
+   */
+  public static @Nullable Name echoProbe(Name alias) {
+    return PROBE_LABEL.length + alias.length() > Name.MAX_BYTES
+        ? null
+        : Name.fromWire(new ByteWriter().raw(PROBE_LABEL).raw(alias.wire()).toBytes());
+  }
+
+  /** The SOA that denies a query which has missed, if it is for an {@link #echoProbe}. */
+  static @Nullable Rr echoDenial(Zones zones, Query query) {
+    int length = PROBE_LABEL.length;
+    if (query.type != Type.CNAME
+        || query.nameLength <= length
+        || !Arrays.equals(query.name, 0, length, PROBE_LABEL, 0, length)) {
+      return null;
+    }
+    Zone zone = zones.enclosing(query.name());
+    Zone source = zone == null || isResolvers(zone) ? zone : resolving(zones, zone, query.name());
+    return source != null && isResolvers(source) ? source.soa() : null;
+  }
 
   /** The zone that resolves a name in place of this one, if this one delegates it. */
   public static @Nullable Zone resolving(Zones zones, Zone zone, Name name) {

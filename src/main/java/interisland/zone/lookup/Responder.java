@@ -3,6 +3,7 @@ package interisland.zone.lookup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.zone.Prefetcher;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -108,7 +109,8 @@ public final class Responder {
     try {
       Status status = walk.run(zones, query.type, (query.flags & Query.RD) != 0, query.tcp, now);
       if (status == Status.MISS) {
-        return Outcome.MISS;
+        Rr soa = Delegations.echoDenial(zones, query);
+        return soa == null ? Outcome.MISS : denyProbe(query, soa);
       }
       if (status == Status.REFUSED) {
         empty(query, 0, Rcode.REFUSED, ExtendedErrorCodeOption.NOT_AUTHORITATIVE, OUTSIDE);
@@ -194,6 +196,20 @@ public final class Responder {
       empty(query, flags | ResponseWriter.TC, rcode, 0, null);
     }
     return walk.isStale() ? Outcome.STALE : Outcome.ANSWERED;
+  }
+
+  /** The SOA is put at the name, as in any denial of an outside name. */
+  private Outcome denyProbe(Query query, Rr soa) {
+    byte[] data = soa.data();
+    out.start(query, available(query) | ResponseWriter.AA, Rcode.NOERROR);
+    out.endSection();
+    out.accept(walk.questionName(), 0, query.nameLength, Type.SOA, soa.ttl(), data, 0, data.length);
+    out.endSection();
+    if (query.edns) {
+      out.opt(query, Rcode.NOERROR);
+    }
+    out.finish(query);
+    return Outcome.ANSWERED;
   }
 
   private boolean write(Query query, int flags, int rcode, boolean optional) {

@@ -25,6 +25,10 @@ import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
+import interisland.zone.lookup.Query;
+import interisland.zone.lookup.Responder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -1227,6 +1231,19 @@ class OutsideTest {
     assertThat(earth.zone("earth").soa()).isEqualTo(soa);
   }
 
+  @Test
+  @KnownBug("moved-to-its-override")
+  void aNameThatMovedToTheAddressOfItsOverrideHasItOnceThatHasEnded() {
+    fetch(mars, "www.earth.");
+    override("www.earth. 300 IN A 10.7.7.7");
+    publish("www.earth. 5 IN A 10.7.7.7");
+    endOverride("www.earth.");
+    world.scheduler.runFor(3_600_000);
+    assertThat(mars.records("www.earth."))
+        .as("moved-to-its-override")
+        .containsExactly("www.earth. 60 IN A 10.7.7.7");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNameThatIsPinnedToItsRealAddressIsConfirmedByItsRealServersAlone(boolean asksTheGateway) {
@@ -1399,21 +1416,48 @@ class OutsideTest {
         .isEqualTo(Status.NODATA);
   }
 
-  @Test
-  @KnownBug("echo-without-a-denial")
-  void theGatewaysOwnAnswerConfirmsNoAlias() {
-    publish("alias.earth. 5 IN CNAME www.earth.", "www.earth. 5 IN A 10.0.0.1");
-    fetch(earth, "alias.earth.");
-    Name alias = Name.of("alias.earth.");
+  @ParameterizedTest
+  @ValueSource(strings = {"alias.earth.", "alias.lab.site."})
+  void theGatewaysOwnAnswerConfirmsNoAlias(String alias) {
+    open(Name.ROOT, 100);
+    earth.create("site.", "lab.site. 60 IN NS ns.example.");
+    publish(alias + " 5 IN CNAME www.earth.", "www.earth. 5 IN A 10.0.0.1");
+    fetch(earth, alias);
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(earth.lookUp(alias).stale()).isFalse();
+
     dialer.script =
         request ->
             List.of(
-                Name.of(request.getQuestion().getName()).equals(alias)
-                    ? ScriptedDialer.reply(
-                        request, Rcode.NOERROR, earth.lookUp("alias.earth.").records())
+                Name.of(request.getQuestion().getName()).isWithin(Name.of(alias))
+                    ? forward(request)
                     : resolve(request));
     world.scheduler.runFor(2 * BOUND_MS);
-    assertThat(earth.lookUp("alias.earth.").stale()).as("echo-without-a-denial").isTrue();
+    assertThat(earth.lookUp(alias).stale()).isTrue();
+    assertThat(earth.lookUp("www.earth.").stale()).isFalse();
+
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(BOUND_MS / 2);
+    assertThat(earth.lookUp(alias).stale()).isFalse();
+  }
+
+  /** Earth's own reply. Like a resolver, it does not pass on the stale mark. */
+  private Message forward(Message request) {
+    byte[] wire = request.toWire();
+    Query query = new Query();
+    query.parse(wire, 0, wire.length, false);
+    Responder responder = new Responder();
+    if (responder.respond(earth.zones.snapshot(), query, world.clock.now())
+        == Responder.Outcome.MISS) {
+      return ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of());
+    }
+    try {
+      Message reply = new Message(responder.toBytes());
+      reply.removeAllRecords(Section.ADDITIONAL);
+      return reply;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @ParameterizedTest
