@@ -156,14 +156,14 @@
         <version>3.6.1</version>
         <configuration>
           <skipTests>${skipUnitTests}</skipTests>
-          <argLine>--enable-native-access=ALL-UNNAMED -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-MergeStores -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-MergeStores -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
         </configuration>
         <executions>
           <execution>
