@@ -8,7 +8,7 @@ Found by the independent check of rights and limits. It has no K id. The scripts
 
 | place | now |
 |---|---|
-| `RecordBatch.toList`, while an added zone is cut into parts for the log | `byName` leaves a large name packed. The zone is taken. |
+| `RecordBatch.toList`, while an added zone is cut into parts for the log | A batch has [at most 256 KiB](transfers_of_huge_names_at_once_exhaust_heap.md). The zone is taken. |
 | `ZoneDifference`, in a load or a primary's full transfer, counted a name's changes only after it had them all | It counts each before it keeps it. The load gets 413. |
 | `ZoneFiles` kept every record that came before the SOA | In a request's text they may take a quarter of the heap. Beyond that it gets 413. |
 

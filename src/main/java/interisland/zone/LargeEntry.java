@@ -165,10 +165,19 @@ final class LargeEntry {
   }
 
   private int dataLength(int at) {
+    return dataLength(address, at);
+  }
+
+  private static int dataLength(long address, int at) {
     return ALL.get(U16, address + at + Records.HEADER_BYTES - Short.BYTES);
   }
 
   private int next(int at) {
-    return at + Records.HEADER_BYTES + dataLength(at);
+    return next(address, at);
+  }
+
+  /** As {@link Records#next}, for the entry at an address. */
+  static int next(long address, int at) {
+    return at + Records.HEADER_BYTES + dataLength(address, at);
   }
 }

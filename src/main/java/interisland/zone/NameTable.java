@@ -80,7 +80,7 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
   Iterable<RecordBatch> recordsByShard() {
     List<Shard> shards = new ArrayList<>(layout.shards());
     Collections.shuffle(shards, new SplittableRandom(0));
-    return () -> shards.stream().map(this::records).iterator();
+    return () -> new RecordBatches(this, shards.iterator());
   }
 
   /** The memory that it takes. */
@@ -120,26 +120,6 @@ record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing sig
     }
     names.sort(NameTrie.HASH_ORDER);
     return names.stream();
-  }
-
-  private RecordBatch records(Shard shard) {
-    try {
-      RecordBatch records = new RecordBatch(apex, batchBytes(shard));
-      shard.forEachOutline(version, records::add);
-      return records;
-    } finally {
-      Reference.reachabilityFence(layout);
-    }
-  }
-
-  /** A heavy shard may have several dead versions of a large name, so its live ones are counted. */
-  private int batchBytes(Shard shard) {
-    if (shard.capacity() <= ShardImage.HEAVY_BYTES) {
-      return shard.capacity();
-    }
-    int[] bytes = {0};
-    shard.forEachOutline(version, (node, _) -> bytes[0] += node.entryBytes + Integer.BYTES);
-    return bytes[0];
   }
 
   static long lowestHash(int tag) {

@@ -16,6 +16,9 @@ import java.util.List;
  * records without making an object for each. One thread at a time uses it.
  */
 public final class RecordBatch {
+  /** It holds the longest record, and all of an ordinary shard. */
+  static final int MAX_BYTES = 256 << 10;
+
   private final Name apex;
 
   /** For each name: its labels' length (1 byte), those, its records' length (4), and those. */
@@ -29,20 +32,31 @@ public final class RecordBatch {
 
   RecordBatch(Name apex, int expectedBytes) {
     this.apex = apex;
-    names = new ByteWriter(expectedBytes);
+    names = new ByteWriter(Math.min(expectedBytes, MAX_BYTES));
   }
 
-  /** Takes the entry at an address, given its {@link Node#outline}. */
-  void add(Node entry, long address) {
+  /**
+   * Takes the records of the entry at an address, given its {@link Node#outline}, from a place in
+   * it on. Returns the place up to which it took them. It parts only those that no batch can hold.
+   */
+  int add(Node entry, long address, int from) {
     int key = 1 + entry.keyLength();
-    int length = entry.entryBytes - entry.recordsFrom();
+    int room = MAX_BYTES - names.size() - key - Integer.BYTES;
+    int to = entry.entryBytes;
+    if (to - from > room) {
+      to = from;
+      while (names.size() == 0 && LargeEntry.next(address, to) - from <= room) {
+        to = LargeEntry.next(address, to);
+      }
+    }
+    int length = to - from;
     if (length > 0) {
       int at = names.extend(key + Integer.BYTES + length);
       System.arraycopy(entry.bytes(), 0, bytes(), at, key);
       Wire.putU32(bytes(), at + key, length);
-      MemorySegment.copy(
-          ALL, JAVA_BYTE, address + entry.recordsFrom(), bytes(), at + key + Integer.BYTES, length);
+      MemorySegment.copy(ALL, JAVA_BYTE, address + from, bytes(), at + key + Integer.BYTES, length);
     }
+    return to;
   }
 
   /** Moves to the next record, or at first to the first. False if there is none. */
@@ -105,12 +119,12 @@ public final class RecordBatch {
     out.sized(bytes, record + Records.HEADER_BYTES, Records.dataLength(bytes, record));
   }
 
-  /** The records of each name that is left. Those of a large name stay packed until asked for. */
-  public List<List<Rr>> byName() {
-    List<List<Rr>> lists = new ArrayList<>();
+  /** Reads the records of the names that are left. */
+  public List<Rr> toList() {
+    List<Rr> records = new ArrayList<>();
     while (nextName()) {
-      lists.add(Records.list(owner(), bytes(), record, recordsEnd));
+      records.addAll(Records.unpack(owner(), bytes(), record, recordsEnd));
     }
-    return lists;
+    return records;
   }
 }

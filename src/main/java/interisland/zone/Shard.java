@@ -352,12 +352,23 @@ final class Shard {
   void forEachOutline(long version, ObjLongConsumer<Node> visitor) {
     Node node = Node.outline();
     for (int slot = 0; slot < slots; slot++) {
-      int word = word(slot);
-      if (isLive(word, version, node)) {
-        int offset = visible(word & offsetMask, version);
-        visitor.accept(node, address + offset + sizeBytes(node.entryBytes));
+      long entry = outline(slot, version, node);
+      if (entry != 0) {
+        visitor.accept(node, entry);
       }
     }
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  /** Reads a slot's entry into an outline, and returns its address, or 0 if it is not live. */
+  long outline(int slot, long version, Node into) {
+    int word = word(slot);
+    return isLive(word, version, into)
+        ? address + visible(word & offsetMask, version) + sizeBytes(into.entryBytes)
+        : 0;
   }
 
   /** The length of the size that precedes an entry. */

@@ -60,9 +60,9 @@ public interface Zone {
   Iterable<Name> names();
 
   /**
-   * Every record of a whole zone but the SOA, in batches of about 200 KB. It is much quicker than
-   * {@link #names} and {@link #at}. A name's records stay together, in an order of names that may
-   * differ from node to node.
+   * Every record of a whole zone but the SOA, in batches of at most 256 KiB. It is much quicker
+   * than {@link #names} and {@link #at}. A name's records come in a row, and span batches only if
+   * one cannot hold them. The order of names may differ from node to node.
    */
   Iterable<RecordBatch> recordsInAnyOrder();
 

@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,7 +65,7 @@ class WholeZoneReadingTest {
       List<Rr> expected = new ArrayList<>();
       version.names().forEach(name -> expected.addAll(version.at(name)));
       List<Rr> found = new ArrayList<>();
-      version.recordsInAnyOrder().forEach(batch -> batch.byName().forEach(found::addAll));
+      version.recordsInAnyOrder().forEach(batch -> found.addAll(batch.toList()));
       assertThat(version.recordsInAnyOrder()).hasSizeGreaterThan(1);
       assertThat(found.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
     }
@@ -74,15 +75,43 @@ class WholeZoneReadingTest {
   void aZoneThatWasBuiltForReadingGetsItsIndexIfItIsInstalled() {
     ZoneBuilder builder = new ZoneBuilder(APEX);
     builder.add(SIGNED.soa());
-    SIGNED
-        .recordsInAnyOrder()
-        .forEach(
-            records ->
-                records.byName().stream().flatMap(List::stream).toList().forEach(builder::add));
+    SIGNED.recordsInAnyOrder().forEach(records -> records.toList().forEach(builder::add));
     Zone copy = builder.finishForReading();
     assertThat(copy.signing()).isNull();
     assertThat(copy.size()).isEqualTo(SIGNED.size());
     assertThat(install(copy).signing().firstExpiry()).isEqualTo(SIGNED.signing().firstExpiry());
+  }
+
+  @Test
+  void largeNamesComeInSmallBatches() {
+    List<Rr> expected = new ArrayList<>();
+    // The longest records, names on both sides of a batch's size, and a great many short records.
+    int[][] shapes = {{64_000, 30}, {1016, 255}, {1016, 256}, {1016, 257}, {4, 100_000}, {4, 1}};
+    for (int[] shape : shapes) {
+      Name owner = Name.of("n" + shape[0] + "-" + shape[1] + ".earth.");
+      for (int i = 0; i < shape[1]; i++) {
+        expected.add(new Rr(owner, 731, 60, ByteBuffer.allocate(shape[0]).putInt(i).array()));
+      }
+    }
+    ZoneBuilder builder = new ZoneBuilder(APEX);
+    builder.add(SIGNED.soa());
+    expected.add(SIGNED.at(APEX).stream().filter(rr -> rr.type() == Type.NS).findAny().get());
+    expected.forEach(builder::add);
+    Zone zone = install(builder.finish());
+    expected.sort(null);
+
+    List<Rr> found = new ArrayList<>();
+    for (RecordBatch batch : zone.recordsInAnyOrder()) {
+      assertThat(batch.bytes().length).isLessThanOrEqualTo(256 << 10);
+      found.addAll(batch.toList());
+    }
+    assertThat(found.stream().sorted().toList()).isEqualTo(expected);
+    for (Iterator<byte[]> parts : List.of(CopyCodec.encode(zone), CopyCodec.encodeQuickly(zone))) {
+      List<Rr> decoded = new ArrayList<>();
+      parts.forEachRemaining(part -> CopyCodec.decode(part, decoded::add));
+      assertThat(decoded.stream().filter(rr -> rr.type() != Type.SOA).sorted().toList())
+          .isEqualTo(expected);
+    }
   }
 
   private Zone install(Zone zone) {

@@ -10,7 +10,6 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.IncomingZone;
 import interisland.serve.http.Call;
-import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneText;
@@ -48,9 +47,7 @@ public final class ZoneUpload {
     static Source of(Zone zone) {
       return records -> {
         records.accept(requireNonNull(zone.soa()));
-        for (RecordBatch batch : zone.recordsInAnyOrder()) {
-          batch.byName().forEach(owned -> owned.forEach(records));
-        }
+        zone.recordsInAnyOrder().forEach(batch -> batch.toList().forEach(records));
       };
     }
   }

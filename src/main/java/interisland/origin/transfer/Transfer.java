@@ -4,12 +4,15 @@ import interisland.dns.Rr;
 import interisland.dns.access.Right;
 import interisland.origin.zones.HeapShare;
 import interisland.zone.RecordBatch;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One AXFR or IXFR under way. It makes a message only when the last has left, so a slow client
@@ -31,20 +34,36 @@ final class Transfer {
     long heapBytes();
 
     static Piece of(List<Rr> records) {
+      return of(List.of(records), records.stream().mapToLong(HeapShare::bytesOf).sum());
+    }
+
+    /** Runs of records, which are read as messages are made. */
+    static Piece of(List<Iterable<Rr>> runs, long heapBytes) {
       return new Piece() {
-        private int added;
+        private final Iterator<Iterable<Rr>> laterRuns = runs.iterator();
+        private Iterator<Rr> run = Collections.emptyIterator();
+        private @Nullable Rr leftOver;
 
         @Override
         public long heapBytes() {
-          return records.stream().mapToLong(HeapShare::bytesOf).sum();
+          return heapBytes;
         }
 
         @Override
         public boolean addTo(TransferPacker packer) {
-          while (added < records.size() && packer.add(records.get(added))) {
-            added++;
+          Rr record = leftOver == null ? next() : leftOver;
+          while (record != null && packer.add(record)) {
+            record = next();
           }
-          return added == records.size();
+          leftOver = record;
+          return record == null;
+        }
+
+        private @Nullable Rr next() {
+          while (!run.hasNext() && laterRuns.hasNext()) {
+            run = laterRuns.next().iterator();
+          }
+          return run.hasNext() ? run.next() : null;
         }
       };
     }

@@ -8,10 +8,10 @@ import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
-import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.origin.zones.HeapShare;
 import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -205,7 +205,10 @@ public final class Transfers {
         && ledger.headAt(zone.apex(), sequence).equals(zone.head());
   }
 
-  /** Every step from a sequence up to a version, none merged. */
+  /**
+   * Every step from a sequence up to a version, none merged. A piece stays as it was stored, and is
+   * made in the task that reads it, so that it is charged before the next is read.
+   */
   private final class History implements Transfer.Source {
     private final Zone zone;
     private long reached;
@@ -227,11 +230,9 @@ public final class Transfers {
       }
       Step step = large;
       if (step != null) {
-        return CompletableFuture.supplyAsync(() -> readPiece(step), stateLoop)
-            .thenApplyAsync(piece -> records(step, piece.delta()), background);
+        return CompletableFuture.supplyAsync(() -> records(step, readPiece(step)), stateLoop);
       }
-      return CompletableFuture.supplyAsync(this::read, stateLoop)
-          .thenApplyAsync(this::records, background);
+      return CompletableFuture.supplyAsync(() -> records(read()), stateLoop);
     }
 
     private List<Step> read() {
@@ -259,17 +260,17 @@ public final class Transfers {
       }
     }
 
-    private Optional<Transfer.Piece> records(Step step, Delta piece) {
+    private Optional<Transfer.Piece> records(Step step, Step piece) {
       piecesRead++;
-      List<Rr> records =
-          new ArrayList<>(piecesRead <= step.pieces() ? piece.deletes() : piece.adds());
+      List<Iterable<Rr>> runs = new ArrayList<>();
+      runs.add(piecesRead <= step.pieces() ? piece.deletes() : piece.adds());
       if (piecesRead == step.pieces()) {
-        records.add(step.soa());
+        runs.add(List.of(step.soa()));
       } else if (piecesRead == 2 * step.pieces()) {
         large = null;
         reached = step.sequence();
       }
-      return Optional.of(Transfer.Piece.of(records));
+      return Optional.of(Transfer.Piece.of(runs, piece.stored().length));
     }
 
     private Optional<Transfer.Piece> records(List<Step> steps) {
@@ -278,18 +279,19 @@ public final class Transfers {
         piecesRead = 0;
         return Optional.of(Transfer.Piece.of(List.of(large.soaBefore())));
       }
-      List<Rr> records = new ArrayList<>();
+      List<Iterable<Rr>> runs = new ArrayList<>();
+      long heapBytes = 0;
       for (Step step : steps) {
         if (step.sequence() <= zone.head().sequence()) {
-          Delta delta = step.delta();
-          records.add(step.soaBefore());
-          records.addAll(delta.deletes());
-          records.add(delta.soa());
-          records.addAll(delta.adds());
+          runs.add(List.of(step.soaBefore()));
+          runs.add(step.deletes());
+          runs.add(List.of(step.soa()));
+          runs.add(step.adds());
+          heapBytes += step.stored().length + 2 * HeapShare.bytesOf(step.soaBefore());
           reached = step.sequence();
         }
       }
-      return Optional.of(Transfer.Piece.of(records));
+      return Optional.of(Transfer.Piece.of(runs, heapBytes));
     }
   }
 }

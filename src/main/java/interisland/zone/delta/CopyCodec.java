@@ -14,6 +14,7 @@ import interisland.zone.RecordBatch;
 import interisland.zone.Records;
 import interisland.zone.Zone;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -66,7 +67,10 @@ public final class CopyCodec {
     List<byte[]> keys = new ArrayList<>();
     for (RecordBatch batch : zone.recordsInAnyOrder()) {
       while (batch.nextName()) {
-        keys.add(batch.owner().treeKey());
+        byte[] key = batch.owner().treeKey();
+        if (keys.isEmpty() || !Arrays.equals(key, keys.getLast())) {
+          keys.add(key);
+        }
       }
     }
     ByteStrings.sort(keys);
@@ -82,12 +86,13 @@ public final class CopyCodec {
    * come in any order, so equal zones may give different parts.
    */
   public static Iterator<byte[]> encodeQuickly(Zone zone) {
-    Iterator<Supplier<List<Rr>>> names =
+    Iterator<Supplier<List<Rr>>> batches =
         StreamSupport.stream(zone.recordsInAnyOrder().spliterator(), false)
-            .flatMap(batch -> batch.byName().stream())
+            .map(RecordBatch::toList)
+            .filter(records -> !records.isEmpty())
             .<Supplier<List<Rr>>>map(records -> () -> records)
             .iterator();
-    return new Parts(requireNonNull(zone.soa()), names, true);
+    return new Parts(requireNonNull(zone.soa()), batches, true);
   }
 
   /** Cuts lists of records, none of them empty, into parts. */

@@ -5,8 +5,10 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.delta.DeltaCodec;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * One transaction of a zone's history, or one {@link Ledger#piece} of a large one.
@@ -33,10 +35,35 @@ public record Step(long sequence, Rr soaBefore, byte[] stored, int pieces, long 
     return Delta.read(atDelta(stored));
   }
 
-  /** The names that it edits, in the order of its delta. */
-  Set<Name> owners() {
+  /** The deletions of its delta. Each is unpacked only when it is reached. */
+  public Iterable<Rr> deletes() {
+    return () -> records(atDeletes());
+  }
+
+  /** The additions of its delta. Each is unpacked only when it is reached. */
+  public Iterable<Rr> adds() {
+    return () -> {
+      ByteReader in = atDeletes();
+      for (int left = in.count(in.remaining()); left > 0; left--) {
+        Rr.skip(in);
+      }
+      return records(in);
+    };
+  }
+
+  private ByteReader atDeletes() {
     ByteReader in = atDelta(stored);
     Rr.skip(in);
+    return in;
+  }
+
+  private static Iterator<Rr> records(ByteReader in) {
+    return IntStream.range(0, in.count(in.remaining())).mapToObj(_ -> Rr.read(in)).iterator();
+  }
+
+  /** The names that it edits, in the order of its delta. */
+  Set<Name> owners() {
+    ByteReader in = atDeletes();
     Set<Name> owners = new LinkedHashSet<>();
     for (int list = 0; list < 2; list++) {
       for (int left = in.count(in.remaining()); left > 0; left--) {

@@ -1,0 +1,63 @@
+package interisland.zone;
+
+import java.lang.ref.Reference;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a table's shards to the heap, one {@link RecordBatch} at a time. */
+final class RecordBatches implements Iterator<RecordBatch> {
+  private final NameTable table;
+  private final Iterator<Shard> shards;
+  private final Node outline = Node.outline();
+
+  /** The shard of which the last batch could not take all. */
+  private @Nullable Shard begun;
+
+  private int slot;
+
+  /** The bytes of that slot's records that earlier batches took. */
+  private int taken;
+
+  RecordBatches(NameTable table, Iterator<Shard> shards) {
+    this.table = table;
+    this.shards = shards;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return begun != null || shards.hasNext();
+  }
+
+  @Override
+  public RecordBatch next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    Shard shard = begun == null ? shards.next() : begun;
+    RecordBatch batch = new RecordBatch(table.apex(), shard.capacity());
+    try {
+      begun = fill(batch, shard) ? null : shard;
+    } finally {
+      Reference.reachabilityFence(table);
+    }
+    return batch;
+  }
+
+  /** False if the batch filled up before the shard's end. */
+  private boolean fill(RecordBatch batch, Shard shard) {
+    for (; slot < shard.slots(); slot++) {
+      long entry = shard.outline(slot, table.version(), outline);
+      if (entry != 0) {
+        int reached = batch.add(outline, entry, outline.recordsFrom() + taken);
+        if (reached < outline.entryBytes) {
+          taken = reached - outline.recordsFrom();
+          return false;
+        }
+        taken = 0;
+      }
+    }
+    slot = 0;
+    return true;
+  }
+}
