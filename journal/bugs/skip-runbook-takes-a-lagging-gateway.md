@@ -10,6 +10,6 @@ Script: `skip_then_salvage_from_lagging_gateway_loses_updates`. It has no id. Fo
 
 **Rejected.** `salvage` cannot choose by itself. The other gateways are stopped, and their folders are on other machines.
 
-**Test.** `UpgradeFrom05IT.aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem` checks the advice and the term. The script, which took the follower, now follows the advice, and loses none of the six updates. No test has a deposed leader.
+**Test.** `UpgradeFrom05IT.aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem` checks the advice and the term. The script, which took the follower, now follows the advice, and loses none of the six updates. The independent check of the operator's tools found the deposed leader at the same time. In its script, `salvage_takes_deposed_leaders_longer_log`, that leader is at position 343 of term 2, and the survivor with the saved updates at 341 of term 3. It lost five updates, and now ranks by term and loses none.
 
 **Cost.** The advice is printed for every `skip` on data of 0.5, since the refusal comes later, from another program.

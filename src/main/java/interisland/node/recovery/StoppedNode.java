@@ -94,6 +94,18 @@ public final class StoppedNode implements AutoCloseable {
     Founding.skip(disk, position);
   }
 
+  /** Refuses an order that would replace another, in a folder of 0.5, which keeps only one. */
+  public void requireNoOtherSkip(long position) {
+    for (long other : Founding.openSkips(disk)) {
+      if (other != position) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "this folder is of version 0.5, which keeps one order, and has one for entry %d. Carry that out first, or take it back with --cancel"
+                .formatted(other));
+      }
+    }
+  }
+
   /** See {@link Founding#cancelSkip}. */
   public void cancelSkip(long position) {
     Founding.cancelSkip(disk, position);
@@ -156,6 +168,11 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
+    if (salvaged.logDamaged() && choices.leap() == null) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the lost part of the log may have raised the serials' ceilings, so they cannot be trusted. Give --leap with more than any serial has risen above those that the preview shows: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown");
+    }
     return renew(
         salvaged.checkpoint(), salvaged.time(), List.of(self()), choices, ReplacedSerials.NONE);
   }

@@ -68,7 +68,7 @@ final class SalvageCommand implements Callable<Integer> {
       result.put("log_damaged", salvaged.logDamaged());
       if (salvaged.logDamaged()) {
         output.note(
-            "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged."
+            "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged, so a salvage needs --leap."
                 .formatted(salvaged.position()));
       }
       Optional<String> tickets = node.ticketDamage();

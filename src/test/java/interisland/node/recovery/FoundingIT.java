@@ -166,6 +166,15 @@ class FoundingIT {
   }
 
   @Test
+  void aSalvageOfADamagedLogTrustsNoCeiling() throws Exception {
+    Files.delete(data(1).resolve("log/CURRENT"));
+
+    assertThat(Shell.interisland("salvage", config(1), "--accept-loss").err())
+        .contains("cannot be trusted");
+    Shell.interisland("salvage", config(1), "--accept-loss", "--leap", 1_000_000_000).ok();
+  }
+
+  @Test
   void aPreviewOfASalvageLeavesTheLogsFilesAlone() throws Exception {
     var before = Folders.list(data(1).resolve("log"));
     assertThat(before).isNotEmpty();

@@ -132,6 +132,9 @@ class UpgradeFrom05IT {
       assertThat(Shell.interisland("skip", config, position).err())
           .contains("would also drop", "highest term");
       Shell.interisland("skip", config, position, "--force").ok();
+      assertThat(Shell.interisland("skip", config, position + 1, "--force").err())
+          .contains("has one for entry " + position);
+      Shell.interisland("skip", config, position, "--force").ok();
       var preview = Shell.interisland("salvage", config);
       assertThat(preview.out()).containsPattern("of term [1-9]");
       assertThat(preview.err()).contains("highest term");
