@@ -15,7 +15,22 @@ Names that the zone above has itself, or from a resolver, stay there. Otherwise 
 
 **Cost.** Those names miss, and the zone list changes once more.
 
-**What is left.** The zone above answers until the first check ends, as it did before the order. It also does past 1,000 awaited zones, since each arrival has all their claims worked out again, which for a large catalog would take quadratic time. That bound comes from reading, and was not measured. `soDoThoseOfMoreThanAThousand` is expected to fail, as `many-first-copies-fail`.
+**What is left.** The zone above answers until the first check ends, as it did before the order. It also does past 10,000 awaited zones. `andThoseOfMoreThanTenThousand` is expected to fail, as `many-first-copies-fail`.
+
+## Lifting the bound
+
+Each log entry in which a zone is awaited or arrives has all the claims worked out again. In a unit test that took 5 ms with 1,000 awaited zones, 51 ms with 10,000 and 236 ms with 50,000.
+
+Then BIND gave a lone gateway a catalog, refused all its members, and was restarted with them. Another island held the zone above whole. All shared four cores, and each row is one run. 40 members' names were sampled.
+
+| members | bound | denied while they failed | until the sampled copies had come | median update meanwhile |
+|---|---|---|---|---|
+| 10,000 | 1,000 | 36 of 40 | under 40 s | 5 ms |
+| 10,000 | none | none, after 20 s | under 140 s | 33 ms |
+| 100,000 | none | 16 of 40, after 40 s | 1 of 40 had come after 160 s | 650 ms |
+
+In the last run the other island raised `misses-unanswered`. So with no bound, one wrong access list would hold up every working zone of the island, by that rate for hours. The changes that a gateway passes to its peers also carry all claims, and do not count them towards their limit.
+That is worse than the denial of names which the island has never served. The bound was raised from 1,000 to 10,000, and `soDoThoseOfMoreThanAThousand` now passes. To end it, claims must be changed and passed on one at a time.
 
 ## What an independent check then tried
 

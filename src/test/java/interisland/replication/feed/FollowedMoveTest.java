@@ -289,11 +289,20 @@ class FollowedMoveTest {
   }
 
   @Test
-  @KnownBug("many-first-copies-fail")
   void soDoThoseOfMoreThanAThousand() {
+    expectMissAfterFailures(1000);
+  }
+
+  @Test
+  @KnownBug("many-first-copies-fail")
+  void andThoseOfMoreThanTenThousand() {
+    expectMissAfterFailures(10_000);
+  }
+
+  private void expectMissAfterFailures(int others) {
     earth.replica.entry(
         () ->
-            IntStream.range(0, 1000)
+            IntStream.range(0, others)
                 .forEach(i -> earth.feeds.followedPlaces().reserve(Name.of("z" + i + ".earth."))));
     follow(earth, DEPOT);
     assertThat(gateAt(earth)).as("many-first-copies-fail").isEqualTo(Answer.Status.MISS);

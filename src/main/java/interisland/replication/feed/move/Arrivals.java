@@ -20,7 +20,7 @@ public record Arrivals(
     Context context, Supplier<Tenures> tenures, Hiding hiding, Consumer<FeedListener> listen)
     implements FollowedPlaces {
   /** Each awaited zone that comes has the claims of all the others worked out again. */
-  private static final int MAX_AWAITED = 1000;
+  private static final int MAX_AWAITED = 10_000;
 
   @Override
   public @Nullable Predicate<byte[]> promise(Name apex) {
