@@ -13,3 +13,6 @@ Script: `failed_first_copy_takes_wildcard_names`, in checks/known. Found by the 
 **Cost.** The zone above answers for those names until the copy comes, as in 0.5.0.
 
 **What is left.** Names that the zone above gains after the failure miss until the copy or `primary remove`. The script shows that by default. The wait was kept, since the bug that it ended was a wrong denial.
+
+Ending the wait once the zone above gains such a name was weighed again, and not built. One new record, or a wildcard at the apex above, would turn the misses for all of the primary's names into denials or the wildcard's answer, against A8.
+To answer only the gained names, a mark in the list would have to let the zone above answer but not deny. Islands at 0.5 would still miss, and it needs a new kind of claim.

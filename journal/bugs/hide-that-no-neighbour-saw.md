@@ -18,3 +18,8 @@ Publishing only the zones that the operator names was weighed too. It would add 
 ## What an independent check then tried
 
 An independent check hid a pattern with `*` that matched no zone, and restored the island without its folder. The pattern came back from a neighbour, and a zone that was then added under it was hidden. Another neighbour, at 0.5.0, went on taking updates after the order, with no alarm. A rebuilding and a key rotation were not tried.
+
+## Why the rest has no fix
+
+Take two histories from one backup. In one, a zone is hidden in a blackout. In the other, it is not. The folders are then lost, and the island is restored and resumed with the same orders.
+It has the same bytes and gets the same messages in both, so it hides the zone in both or in neither. Hiding it in both would deny every published zone after every restore. So `resume` lists what will leave, and nothing leaves before it.
