@@ -11,7 +11,8 @@ Refusing it in every zone would lower the stated 16 MiB for a name, and end long
 
 **Cost.** Secondaries that would take such a set get none either.
 
-**What is left.** A set still stops BIND if it came before `secondary add`, from a primary, or from another island.
+**What is left.** A set still stops BIND if it came before `secondary add`, from a primary, or from another island. `checks/known/earlier_large_set_stops_secondary.py` shows the first.
+No mend was built. A transfer that left the set out would give a wrong zone, and an island cannot refuse what its origin has confirmed. Refusing `secondary add` would not make BIND follow, and would need a scan of every zone that it covers.
 
 **Test.** `UpdaterTest.aSetCannotOutgrowAMessageInAZoneWithASecondary`.
 
