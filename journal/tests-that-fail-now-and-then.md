@@ -12,6 +12,8 @@ If that last thread is also the first one, it is alone and not yet a zombie. The
 A small program with seven threads and a lock was killed 750 times under each rule, on a busy machine. The lock was still held 10 times under the old rule, and never under the new.
 Every test that kills a gateway and then starts it, or opens its folder, ran the same risk.
 
+That left [a second cause](bugs/lab-kill-returns-early.md), which later failed a run of CI.
+
 ## A lab's port was taken
 
 `DisksIT` once could not bind a UDP port, while dozens of other labs and several stock resolvers ran on the machine. What held the port was not found. Unbound picks its source ports from the whole range, so it may have been that.
