@@ -253,7 +253,8 @@ final class TcpConnection implements SignedRequests.Replies {
 
   private void write() throws IOException {
     socketFull = socketFull || !stream.flush();
-    while (!socketFull && unsent.get() > 0) {
+    // A close empties the queue, and a TLS stream with nothing to write does not notice the close.
+    while (!socketFull && unsent.get() > 0 && channel.isOpen()) {
       ByteBuffer buffer = layOut();
       writtenOfFirst += stream.write(buffer);
       socketFull = buffer.hasRemaining() || !stream.flush();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
@@ -45,6 +46,34 @@ class DnsTlsServerTest {
     } finally {
       for (Socket socket : sockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void clientsThatLeaveBeforeTheirRepliesDoNotStopThePort() throws Exception {
+    var context = TestChain.server(folder, "sha256");
+    var clients = TestChain.client(folder).getSocketFactory();
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (SocketIsland island = new SocketIsland(1);
+        var listener =
+            new TcpListener(
+                DnsTlsServer.listen(new InetSocketAddress(host, 0)),
+                1,
+                island.nodes.getFirst().answerer,
+                island.nodes.getFirst().port,
+                TcpListener.Limits.DEFAULT,
+                () -> context)) {
+      for (int round = 0; round < 20; round++) {
+        try (var leaving = (SSLSocket) clients.createSocket(host, listener.port())) {
+          // In this version, a client's close ends both directions.
+          leaving.setEnabledProtocols(new String[] {"TLSv1.2"});
+          leaving.setSoTimeout(DnsClient.TIMEOUT_MS);
+          DnsClient.send(leaving, DnsClient.query("earth.", Type.SOA));
+        }
+        try (Socket staying = clients.createSocket(host, listener.port())) {
+          assertAnswers(staying);
+        }
       }
     }
   }
