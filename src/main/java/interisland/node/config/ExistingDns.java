@@ -30,9 +30,13 @@ final class ExistingDns {
     top.list("primaries", item -> item.table(primary -> sources(primary, keys, bound, seen)))
         .forEach(
             sources -> sources.forEach(source -> orders.add(new UpstreamCommand.Follow(source))));
-    top.list("secondaries", item -> item.table(secondary -> secondary(secondary, keys)))
+    Set<String> addresses = new HashSet<>();
+    top.list("secondaries", item -> item.table(secondary -> secondary(secondary, keys, addresses)))
         .forEach(secondary -> orders.add(new UpstreamCommand.AddSecondary(secondary)));
-    top.list("resolvers", item -> item.table(resolver -> item.checked(wayOut(resolver, bound))))
+    Set<Name> outside = new HashSet<>();
+    top.list(
+            "resolvers",
+            item -> item.table(resolver -> item.checked(wayOut(resolver, bound, outside))))
         .forEach(way -> orders.add(new OutsideCommand.Open(way)));
     return orders;
   }
@@ -47,10 +51,7 @@ final class ExistingDns {
           section.list(
               kind,
               item -> {
-                Name apex = item.parsed(Name::of);
-                if (!seen.add(apex)) {
-                  throw item.fault("names " + apex + " a second time");
-                }
+                Name apex = once(item, item.parsed(Name::of), seen);
                 return new Source(apex, primary, bound, kind.equals("catalogs"), null);
               }));
     }
@@ -60,8 +61,9 @@ final class ExistingDns {
     return sources;
   }
 
-  private static Supplier<WayOut> wayOut(Section section, long usualBound) {
-    Name apex = section.key("zone").parsed(Name::of);
+  private static Supplier<WayOut> wayOut(Section section, long usualBound, Set<Name> seen) {
+    Section.Value zone = section.key("zone");
+    Name apex = once(zone, zone.parsed(Name::of), seen);
     Server resolver = server(section.key("address"), null);
     long bound = ZoneSource.staleAfter(section, usualBound);
     int minTtlS =
@@ -82,14 +84,23 @@ final class ExistingDns {
     return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types);
   }
 
-  private static Secondary secondary(Section section, List<TsigKey> keys) {
+  private static Secondary secondary(Section section, List<TsigKey> keys, Set<String> seen) {
     boolean noKey = section.optional("no_key").map(Section.Value::flag).orElse(false);
     if (noKey && (section.optional("zones").isEmpty() || section.optional("key").isPresent())) {
       throw section.fault("a secondary with 'no_key' needs 'zones', and takes no 'key'");
     }
     Server server = server(section, keys);
+    var _ = once(section.key("address"), server.toString(), seen);
     var zones = Secrets.zones(section);
     return section.key("address").checked(() -> new Secondary(server, zones, noKey));
+  }
+
+  /** A second order about one thing would replace the first. */
+  private static <T> T once(Section.Value value, T named, Set<T> seen) {
+    if (!seen.add(named)) {
+      throw value.fault("names " + named + " a second time");
+    }
+    return named;
   }
 
   private static Server server(Section section, List<TsigKey> keys) {

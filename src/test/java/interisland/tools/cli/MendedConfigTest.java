@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
@@ -161,6 +162,23 @@ class MendedConfigTest {
     assertThat(
             Commands.commandLine("init").setOut(new PrintWriter(Writer.nullWriter())).execute(all))
         .isZero();
+  }
+
+  @Test
+  void aSecondTableForOneSecondaryOrOneResolversZoneIsRefused(@TempDir Path folder)
+      throws IOException {
+    init(folder, "earth", "--number=1");
+    Path config = folder.resolve("earth-1.toml");
+    String plain = Files.readString(config);
+    for (String table :
+        List.of(
+            "\n[[secondaries]]\naddress = '192.0.2.1:53'\nno_key = true\nzones = ['z%d.earth.']\n",
+            "\n[[resolvers]]\nzone = 'com.'\naddress = '192.0.2.%d:53'\n")) {
+      Files.writeString(config, plain + table.formatted(1));
+      assertThat(NodeConfig.read(config).gateway()).isPresent();
+      Files.writeString(config, plain + table.formatted(1) + table.formatted(2));
+      assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("a second time");
+    }
   }
 
   @Test
