@@ -35,6 +35,13 @@ public record ZonePattern(Name name) {
     return base.isRoot() || (apex.length() > base.length() && apex.isWithin(base));
   }
 
+  /** Whether this chooses every zone that the other does. */
+  public boolean covers(ZonePattern other) {
+    return other.name.isWildcard()
+        ? name.isWildcard() && other.base().isWithin(base())
+        : matches(other.name);
+  }
+
   public static boolean anyMatches(Collection<ZonePattern> patterns, Name apex) {
     return patterns.stream().anyMatch(pattern -> pattern.matches(apex));
   }

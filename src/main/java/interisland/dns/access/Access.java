@@ -3,18 +3,16 @@ package interisland.dns.access;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Who may do what on this node. Any thread may use it. */
@@ -65,27 +63,27 @@ public final class Access {
 
   /** Takes away each token, key and right that these lack, and adds none. */
   public void revokeAllBut(List<Token> keptTokens, List<TsigKey> keptKeys) {
-    tokens = narrowed(tokens, keptTokens, Token::secret, Token::grant).toList();
-    keys =
-        narrowed(
-                keys.values(),
-                keptKeys,
-                key -> List.of(key.name(), key.algorithm(), ByteBuffer.wrap(key.secret())),
-                TsigKey::grant)
-            .collect(Collectors.toMap(TsigKey::name, key -> key));
-  }
-
-  /** The credentials that are in both, each with the lesser grant, if one includes the other. */
-  private static <T> Stream<T> narrowed(
-      Collection<T> present, List<T> next, Function<T, Object> identity, Function<T, Grant> grant) {
-    return present.stream()
-        .flatMap(
-            old ->
-                next.stream()
-                    .filter(each -> identity.apply(each).equals(identity.apply(old)))
-                    .limit(1)
-                    .map(each -> grant.apply(each).includes(grant.apply(old)) ? old : each)
-                    .filter(lesser -> grant.apply(old).includes(grant.apply(lesser))));
+    List<Token> narrowedTokens = new ArrayList<>();
+    for (Token old : tokens) {
+      keptTokens.stream()
+          .filter(kept -> kept.secret().equals(old.secret()))
+          .findFirst()
+          .map(kept -> new Token(old.secret(), old.grant().sharedWith(kept.grant())))
+          .ifPresent(narrowedTokens::add);
+    }
+    Map<Name, TsigKey> narrowedKeys = new LinkedHashMap<>();
+    for (TsigKey kept : keptKeys) {
+      TsigKey old = keys.get(kept.name());
+      if (old != null
+          && old.algorithm().equals(kept.algorithm())
+          && Arrays.equals(old.secret(), kept.secret())) {
+        Grant shared = old.grant().sharedWith(kept.grant());
+        narrowedKeys.putIfAbsent(
+            old.name(), new TsigKey(old.name(), old.algorithm(), old.secret(), shared));
+      }
+    }
+    tokens = narrowedTokens;
+    keys = narrowedKeys;
   }
 
   /** The grant of a bearer token. The time taken tells nothing about the true secrets. */

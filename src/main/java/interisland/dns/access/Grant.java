@@ -6,6 +6,8 @@ import interisland.dns.ZonePattern;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the holder of a token or key may do.
@@ -32,10 +34,24 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
     return rights.contains(right) && zones.contains(ZonePattern.ALL);
   }
 
-  /** Whether this grant has each right and each pattern of another, or all zones. */
+  /** Whether this grant has each right and each zone of another. */
   public boolean includes(Grant other) {
-    return rights.containsAll(other.rights)
-        && (zones.contains(ZonePattern.ALL) || zones.containsAll(other.zones));
+    return rights.containsAll(other.rights) && other.zones.stream().allMatch(this::covers);
+  }
+
+  /** What both grants allow. Of two patterns, one covers the other, or they share no zone. */
+  Grant sharedWith(Grant other) {
+    return new Grant(
+        holder,
+        rights.stream().filter(other.rights::contains).collect(Collectors.toUnmodifiableSet()),
+        Stream.concat(
+                zones.stream().filter(other::covers), other.zones.stream().filter(this::covers))
+            .distinct()
+            .toList());
+  }
+
+  private boolean covers(ZonePattern pattern) {
+    return zones.stream().anyMatch(own -> own.covers(pattern));
   }
 
   /** Throws a refusal unless the right covers this zone. */

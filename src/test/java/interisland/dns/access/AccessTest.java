@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AccessTest {
@@ -33,6 +34,29 @@ class AccessTest {
     assertThat(grant.allows(Right.TRANSFER, Name.of("a.earth."))).isFalse();
     assertThatThrownBy(() -> grant.require(Right.UPDATE)).hasMessageContaining("whole island");
     assertThat(Grant.everything("root").allows(Right.ADMIN, Name.ROOT)).isTrue();
+  }
+
+  @Test
+  void aGrantIncludesThePatternsThatItsOwnCover() {
+    for (String within : List.of("a.earth.", "*.earth.", "*.a.earth.")) {
+      assertThat(grant.includes(updating(within))).as(within).isTrue();
+    }
+    for (String wider : List.of("earth.", "*.", "*.unearth.")) {
+      assertThat(grant.includes(updating(wider))).as(wider).isFalse();
+    }
+    assertThat(updating("a.earth.").includes(updating("*.a.earth."))).isFalse();
+  }
+
+  @Test
+  void aRevocationLeavesWhatBothGrantsAllow() {
+    Grant next =
+        new Grant("dhcp", Set.of(Right.UPDATE, Right.ADMIN), updating("a.earth.", "luna.").zones());
+    access.revokeAllBut(List.of(new Token(SECRET, next)), List.of());
+    assertThat(access.token(SECRET)).contains(updating("a.earth."));
+  }
+
+  private static Grant updating(String... zones) {
+    return new Grant("dhcp", Set.of(Right.UPDATE), Stream.of(zones).map(ZonePattern::of).toList());
   }
 
   @Test
