@@ -17,6 +17,7 @@ final class DataReader {
   private final int end;
   private final boolean inMessage;
   private int at;
+  private boolean keepsCase = true;
 
   /**
    * The data in canonical form, up to the last name that had to be rewritten. Null if none had to
@@ -38,6 +39,13 @@ final class DataReader {
     at = from;
     end = to;
     unchangedFrom = from;
+  }
+
+  /** A reader that keeps the case of no name. */
+  static DataReader folding(byte[] data) {
+    DataReader in = new DataReader(data);
+    in.keepsCase = false;
+    return in;
   }
 
   static void require(boolean sound, String fault) {
@@ -134,7 +142,7 @@ final class DataReader {
     at = after < 0 ? next : after;
     byte[] wire = name.toBytes();
     Name.foldCase(wire, wire.length);
-    System.arraycopy(name.array(), 0, wire, 0, kept.applyAsInt(wire));
+    System.arraycopy(name.array(), 0, wire, 0, keepsCase ? kept.applyAsInt(wire) : 0);
     if (!Arrays.equals(wire, 0, wire.length, bytes, from, at)) {
       rewritten = rewritten == null ? new ByteWriter() : rewritten;
       rewritten.raw(bytes, unchangedFrom, from - unchangedFrom).raw(wire);

@@ -25,6 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -102,6 +105,11 @@ public final class Rdata {
     define("DOA", U32, U32, U8, STRING, OddFields.DOA_DATA);
     define("AMTRELAY", U8, OddFields.AMT_RELAY);
   }
+
+  private static final Set<Integer> CASED =
+      Stream.of("NSAP-PTR IPSECKEY NSEC HIP TALINK SVCB HTTPS DSYNC LP AMTRELAY".split(" ", -1))
+          .map(Rdata::type)
+          .collect(Collectors.toUnmodifiableSet());
 
   private Rdata() {}
 
@@ -202,6 +210,16 @@ public final class Rdata {
     } catch (MalformedException unsound) {
       return raw;
     }
+  }
+
+  /** Whether the type's data has a name whose case is kept, since signatures cover it. */
+  public static boolean keepsCase(int type) {
+    return CASED.contains(type);
+  }
+
+  /** The data with all its names in lower case, or as it is if it is not sound. */
+  public static byte[] withoutCase(int type, byte[] data) {
+    return canonical(type, DataReader.folding(data), data);
   }
 
   private static String digits(byte[] data) {

@@ -5,7 +5,12 @@ import interisland.dns.Name;
 import interisland.dns.Rdata;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -82,7 +87,34 @@ public final class Admission {
       for (int type : new int[] {Type.KEY, Type.SIG, Type.NXT}) {
         checkApart(owner, Type.CNAME, type, added, all);
       }
+      checkSpellings(owner, added, all);
     }
+  }
+
+  /** Some secondaries take two spellings for one record, and would delete both with either. */
+  private static void checkSpellings(Name owner, List<Rr> added, List<Rr> all) {
+    Set<Integer> types = new HashSet<>();
+    Map<Rr, Rr> spellings = new HashMap<>();
+    for (Rr record : added) {
+      if (Rdata.keepsCase(record.type())) {
+        types.add(record.type());
+        spellings.put(withoutCase(record), record);
+      }
+    }
+    for (Rr record : types.isEmpty() ? List.<Rr>of() : all) {
+      Rr twin = types.contains(record.type()) ? spellings.get(withoutCase(record)) : null;
+      if (twin != null && !Arrays.equals(twin.data(), record.data())) {
+        throw refusal(
+            owner,
+            "has two %s records that differ only in the case of a name; delete one"
+                .formatted(Rdata.typeName(record.type())));
+      }
+    }
+  }
+
+  private static Rr withoutCase(Rr record) {
+    return new Rr(
+        record.owner(), record.type(), 0, Rdata.withoutCase(record.type(), record.data()));
   }
 
   private static void checkApart(Name owner, int one, int other, List<Rr> added, List<Rr> all) {

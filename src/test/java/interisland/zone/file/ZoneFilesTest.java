@@ -158,6 +158,7 @@ class ZoneFilesTest {
             Map.entry("a NS x\na DNAME x", "z:6: a.earth. cannot have both DNAME and NS"),
             Map.entry("a RESINFO x\n RESINFO y", "z:6: a.earth. has more than one RESINFO"),
             Map.entry("@ NSEC3PARAM 1 0 0 -\n NSEC3PARAM 1 0 1 -", "z:6: earth. has more than one"),
+            Map.entry("a HTTPS 1 X\n HTTPS 1 x", "z:6: a.earth. has two HTTPS records that differ"),
             Map.entry("* NS x", "z:5: *.earth. is a wildcard"),
             Map.entry("$INCLUDE other", "z:5: $INCLUDE works only in a file"),
             Map.entry(
