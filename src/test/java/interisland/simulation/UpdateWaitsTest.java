@@ -80,7 +80,7 @@ class UpdateWaitsTest {
   private CompletableFuture<Integer> dynamicUpdate(long connection) {
     Update update = new Update(EARTH.toDnsjava());
     update.add(new Rr(Name.of("n" + names++ + ".earth."), Type.A, 60, new byte[4]).toDnsjava());
-    return leader.gateway().updater().update(update, connection, () -> true);
+    return leader.gateway().updater().update(update, connection, () -> true, () -> {});
   }
 
   @ParameterizedTest

@@ -285,7 +285,7 @@ public final class ZoneRoutes implements RouteGroup {
                 + Integer.toUnsignedString(Serials.of(requireNonNull(held.soa()))));
       }
 
-      Refusal refusal = delta.isPresent() && !dryRun ? apply(delta.get(), held, base) : null;
+      Refusal refusal = delta.isPresent() && !dryRun ? apply(call, delta.get(), held, base) : null;
       if (refusal != null
           && refusal.reason() == Refusal.Reason.CONFLICT
           && attempt < LOAD_ATTEMPTS
@@ -321,11 +321,12 @@ public final class ZoneRoutes implements RouteGroup {
     }
   }
 
-  private @Nullable Refusal apply(Delta delta, Zone held, @Nullable Base base) {
+  private @Nullable Refusal apply(Call call, Delta delta, Zone held, @Nullable Base base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
     var transaction =
         new Transaction(delta.apex(), delta.deletes(), adds, held.head().chain(), base);
-    return Call.await(updater.apply(List.of(transaction)), Orders.PATIENCE).refusal();
+    return Call.await(updater.apply(List.of(transaction), call.permit()), Orders.PATIENCE)
+        .refusal();
   }
 
   private void set(Call call) throws IOException {

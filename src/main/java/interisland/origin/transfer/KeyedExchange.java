@@ -53,7 +53,8 @@ public final class KeyedExchange implements SignedRequests {
 
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
-    CompletableFuture<Integer> update(Message message, long connection, BooleanSupplier inTime);
+    CompletableFuture<Integer> update(
+        Message message, long connection, BooleanSupplier inTime, Runnable permit);
   }
 
   private final Access access;
@@ -228,7 +229,8 @@ public final class KeyedExchange implements SignedRequests {
         .update(
             request.message(),
             connection(request.replies()),
-            () -> isInTime(request.message().getTSIG()))
+            () -> isInTime(request.message().getTSIG()),
+            () -> request.require(Right.UPDATE))
         .handleAsync(
             (rcode, failure) ->
                 failure == null ? request.reply(rcode) : updateFailed(request, failure),

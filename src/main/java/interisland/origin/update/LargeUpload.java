@@ -27,6 +27,7 @@ final class LargeUpload {
 
   private final StateContext replica;
   private final Name zone;
+  private final Runnable permit;
 
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
@@ -36,8 +37,9 @@ final class LargeUpload {
   private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
-  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent) {
+  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent, Runnable permit) {
     this.replica = replica;
+    this.permit = permit;
     zone = whole.zone();
     Map<Boolean, List<Rr>> soas =
         whole.adds().stream()
@@ -91,6 +93,13 @@ final class LargeUpload {
   private void propose(UpdateCommand command, Consumer<List<Object>> next) {
     if (replica.log().diskNearlyFull()) {
       result.completeExceptionally(RequestQueue.diskFull());
+      return;
+    }
+    try {
+      permit.run();
+    } catch (Refusal refusal) {
+      // The leader drops an upload that falls silent.
+      result.completeExceptionally(refusal);
       return;
     }
     var _ =

@@ -41,6 +41,7 @@ final class RequestQueue {
       long connection,
       long sinceNanos,
       CompletableFuture<?> ready,
+      Runnable permit,
       CompletableFuture<Object> result) {}
 
   private final StateContext replica;
@@ -82,9 +83,15 @@ final class RequestQueue {
    * The requests of one connection apply in the order submitted. See {@link Updater#update}.
    *
    * @param ready must have ended before the request is proposed
+   * @param permit runs just before that, and may throw a refusal
    */
   CompletableFuture<Object> submit(
-      byte[] request, long weight, Set<Name> zones, long connection, CompletableFuture<?> ready) {
+      byte[] request,
+      long weight,
+      Set<Name> zones,
+      long connection,
+      CompletableFuture<?> ready,
+      Runnable permit) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -95,7 +102,8 @@ final class RequestQueue {
             new Refusal(Refusal.Reason.TOO_MANY, MAX_WAITING + " updates are waiting already"));
       }
       waiting.add(
-          new Waiting(request, weight, zones, connection, replica.loop().nanos(), ready, result));
+          new Waiting(
+              request, weight, zones, connection, replica.loop().nanos(), ready, permit, result));
     }
     proposeMore();
     return result;
@@ -121,7 +129,7 @@ final class RequestQueue {
       Set<Name> zones = new HashSet<>();
       for (long bytes = 0; !fillsCommand(bytes, zones.size()) && !waiting.isEmpty(); ) {
         Waiting next = waiting.remove();
-        if (!hold(next)) {
+        if (!hold(next) && isPermitted(next)) {
           batch.add(next);
           bytes += next.weight();
           zones.addAll(next.zones());
@@ -139,6 +147,16 @@ final class RequestQueue {
     var _ =
         proposal.whenCompleteAsync(
             (results, failure) -> end(batch, results, failure), replica.loop());
+  }
+
+  private boolean isPermitted(Waiting request) {
+    try {
+      request.permit().run();
+      return true;
+    } catch (Refusal refusal) {
+      replica.loop().execute(() -> request.result().completeExceptionally(refusal));
+      return false;
+    }
   }
 
   private boolean hold(Waiting request) {

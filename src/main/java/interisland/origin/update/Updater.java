@@ -76,6 +76,15 @@ public final class Updater {
 
   /** Applies any number of transactions in order, and stops at the first that is refused. */
   public CompletableFuture<Applied> apply(List<Transaction> transactions) {
+    return apply(transactions, () -> {});
+  }
+
+  /**
+   * The same, for a caller that can lose its right while its transactions wait.
+   *
+   * @param permit runs on any thread before each command is proposed, and may throw a refusal
+   */
+  public CompletableFuture<Applied> apply(List<Transaction> transactions, Runnable permit) {
     Deque<Request> requests = new ArrayDeque<>();
     ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
     Set<Name> zones = new HashSet<>();
@@ -105,7 +114,7 @@ public final class Updater {
               && Pieces.cut(transaction.deletes(), transaction.adds(), recent).size() > 1;
       Jump jump = jumps.in(transaction.adds(), recent);
       if (large || jump != null || RequestQueue.fillsCommand(weight, zones.size())) {
-        close(batch, weight, zones, requests);
+        close(batch, weight, zones, requests, permit);
         weight = 0;
       }
       if (jump != null) {
@@ -113,7 +122,7 @@ public final class Updater {
             () -> headroom.makeFor(jump.apex(), jump.serial()).thenApply(_ -> Applied.NONE));
       }
       if (large) {
-        requests.add(large(transaction));
+        requests.add(large(transaction, permit));
       } else {
         int before = batch.size();
         transaction.write(batch);
@@ -121,7 +130,7 @@ public final class Updater {
         zones.add(transaction.zone());
       }
     }
-    close(batch, weight, zones, requests);
+    close(batch, weight, zones, requests, permit);
     if (stop != null) {
       CompletableFuture<Object> refused = CompletableFuture.failedFuture(stop);
       requests.add(() -> refused);
@@ -131,11 +140,12 @@ public final class Updater {
     return saved.thenCompose(this::shown);
   }
 
-  private void close(ByteWriter batch, long weight, Set<Name> zones, Deque<Request> requests) {
+  private void close(
+      ByteWriter batch, long weight, Set<Name> zones, Deque<Request> requests, Runnable permit) {
     if (!zones.isEmpty()) {
       byte[] request = batch.toBytes();
       Set<Name> touched = Set.copyOf(zones);
-      requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION, READY));
+      requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION, READY, permit));
       batch.clear();
       batch.u8(Requests.TRANSACTIONS);
       zones.clear();
@@ -156,11 +166,11 @@ public final class Updater {
     }
   }
 
-  private Request large(Transaction transaction) {
+  private Request large(Transaction transaction, Runnable permit) {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
-      return new LargeUpload(replica, transaction, recent(transaction.zone()))::start;
+      return new LargeUpload(replica, transaction, recent(transaction.zone()), permit)::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
@@ -173,9 +183,10 @@ public final class Updater {
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
    * @param inTime whether it may still be applied, by the age of its signature
+   * @param permit as in {@link #apply(List, Runnable)}
    */
   public CompletableFuture<Integer> update(
-      Message message, long connection, BooleanSupplier inTime) {
+      Message message, long connection, BooleanSupplier inTime, Runnable permit) {
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
@@ -209,7 +220,8 @@ public final class Updater {
         jump == null ? READY : headroom.makeFor(jump.apex(), jump.serial());
     // A failed prerequisite reveals the zone's state too, so it also waits.
     return queue
-        .submit(out.toBytes(), out.size() + weight, Set.of(update.zone()), connection, ready)
+        .submit(
+            out.toBytes(), out.size() + weight, Set.of(update.zone()), connection, ready, permit)
         .thenCompose(result -> visible().thenApply(_ -> result))
         .thenApply(
             result -> {

@@ -189,6 +189,11 @@ public final class Call implements AutoCloseable {
     return caller.grant();
   }
 
+  /** For work that waits: any thread may run this, and it refuses once the grant is lost. */
+  public Runnable permit() {
+    return caller.permit();
+  }
+
   /**
    * The body, of any length, for a caller with a {@link #grant}. Silence ends it, and so does the
    * grant's loss. Its reader must {@link #hold} what it keeps.

@@ -111,15 +111,32 @@ final class Caller {
 
   /** A handler checks rights once, so a call ends as soon as its token has lost any of them. */
   void requireUnrevoked() {
-    if (revokedAt.isEmpty()
-        && grant.isPresent()
-        && token().flatMap(access::token).filter(now -> now.includes(grant.get())).isEmpty()) {
+    if (revokedAt.isEmpty() && isRevoked(token())) {
       revokedAt = OptionalLong.of(System.nanoTime());
     }
     if (revokedAt.isPresent()) {
-      // Not a 401, whose body some clients drop. It says how much was saved.
-      throw new Refusal(
-          Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
+      throw revocation();
     }
+  }
+
+  /** The same check, for any thread, even after the call has ended. */
+  Runnable permit() {
+    Optional<String> shown = token();
+    return () -> {
+      if (isRevoked(shown)) {
+        throw revocation();
+      }
+    };
+  }
+
+  private boolean isRevoked(Optional<String> shown) {
+    return grant.isPresent()
+        && shown.flatMap(access::token).filter(now -> now.includes(grant.get())).isEmpty();
+  }
+
+  /** Not a 401, whose body some clients drop. It says how much was saved. */
+  private static Refusal revocation() {
+    return new Refusal(
+        Refusal.Reason.FORBIDDEN, "the token was revoked, or lost a right, during this call");
   }
 }

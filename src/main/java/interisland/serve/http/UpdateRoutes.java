@@ -152,7 +152,7 @@ public final class UpdateRoutes implements RouteGroup {
         readPastPauses();
         var _ = call.grant();
         call.requireClient();
-        saving = updater.apply(batch);
+        saving = updater.apply(batch, call.permit());
         savingLines = batchLines;
         savingHeld = batchHeld;
         batchHeld = 0;

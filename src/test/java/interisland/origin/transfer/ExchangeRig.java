@@ -56,7 +56,7 @@ final class ExchangeRig {
   final LocalReplica replica =
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-  KeyedExchange.Updates updater = (_, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  KeyedExchange.Updates updater = (_, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final Transfers transfers =
       new Transfers(
           replica,
@@ -79,7 +79,8 @@ final class ExchangeRig {
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
           (_, _) -> false,
-          (message, connection, inTime) -> updater.update(message, connection, inTime),
+          (message, connection, inTime, permit) ->
+              updater.update(message, connection, inTime, permit),
           transfers,
           Notifications.NONE,
           loop,

@@ -168,9 +168,11 @@ class ResentUpdateTest {
               rig.now = Duration.ofMinutes(16).toMillis();
               unsignedUpdate();
               return true;
-            });
+            },
+            () -> {});
     assertThatThrownBy(() -> rig.replica.await(paused)).hasMessageContaining("too long");
-    var expired = rig.updater.update(new Message(first), Updater.NO_CONNECTION, () -> false);
+    var expired =
+        rig.updater.update(new Message(first), Updater.NO_CONNECTION, () -> false, () -> {});
     assertThatThrownBy(() -> rig.replica.await(expired)).hasMessageContaining("too long");
     assertThat(printer()).containsExactly(address(2));
   }
@@ -207,7 +209,10 @@ class ResentUpdateTest {
   private void unsignedUpdate() {
     rig.replica.await(
         rig.updater.update(
-            new Update(ExchangeRig.EARTH.toDnsjava()), Updater.NO_CONNECTION, () -> true));
+            new Update(ExchangeRig.EARTH.toDnsjava()),
+            Updater.NO_CONNECTION,
+            () -> true,
+            () -> {}));
   }
 
   private List<Page.Row> rows() {

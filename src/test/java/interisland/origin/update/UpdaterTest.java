@@ -55,6 +55,7 @@ class UpdaterTest {
   private final UpdateSubject subject =
       replica.state.add(new UpdateSubject(replica.state, ledger, Name.of("copy.")::equals));
   private final Updater updater = new Updater(subject, replica);
+  private boolean revoked;
 
   @BeforeEach
   void createZones() {
@@ -352,16 +353,20 @@ class UpdaterTest {
     assertThatThrownBy(
             () ->
                 replica.await(
-                    updater.update(new Update(name("mars.")), Updater.NO_CONNECTION, () -> true)))
+                    updater.update(
+                        new Update(name("mars.")), Updater.NO_CONNECTION, () -> true, () -> {})))
         .hasMessageContaining("there is no zone mars.")
         .satisfies(refusedAs(Refusal.Reason.NOT_FOUND));
     assertThatThrownBy(
             () ->
                 replica.await(
-                    updater.update(new Update(name("luna.")), Updater.NO_CONNECTION, () -> true)))
+                    updater.update(
+                        new Update(name("luna.")), Updater.NO_CONNECTION, () -> true, () -> {})))
         .hasMessageContaining("belongs to the island luna")
         .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
-    assertThat(replica.await(updater.update(new Message(), Updater.NO_CONNECTION, () -> true)))
+    assertThat(
+            replica.await(
+                updater.update(new Message(), Updater.NO_CONNECTION, () -> true, () -> {})))
         .isEqualTo(Rcode.FORMERR);
   }
 
@@ -395,7 +400,7 @@ class UpdaterTest {
       Update update = new Update(name("earth."));
       update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
-      results.add(updater.update(update, Updater.NO_CONNECTION, () -> true));
+      results.add(updater.update(update, Updater.NO_CONNECTION, () -> true, () -> {}));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -414,7 +419,8 @@ class UpdaterTest {
     filling.accept(update);
     try {
       return replica.await(
-          updater.update(new Message(update.toWire()), Updater.NO_CONNECTION, () -> true));
+          updater.update(
+              new Message(update.toWire()), Updater.NO_CONNECTION, () -> true, () -> {}));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -452,12 +458,14 @@ class UpdaterTest {
     var large = updater.apply(List.of(large("a")));
     awaitBusy();
     Name wrap = Name.of("wrap.");
-    var first = updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7, () -> true);
-    var second = updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7, () -> true);
+    var first =
+        updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7, () -> true, () -> {});
+    var second =
+        updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7, () -> true, () -> {});
     Transaction other =
         new Transaction(wrap, List.of(), List.of(RecordText.parse("b.wrap. 1 TXT x")));
     var bothZones = updater.apply(List.of(add(SECOND), other));
-    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8, () -> true));
+    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8, () -> true, () -> {}));
     assertThat(apply(other).count()).isOne();
     assertThat(List.of(large, first, second, bothZones)).noneMatch(CompletableFuture::isDone);
     replica.await(second);
@@ -544,6 +552,52 @@ class UpdaterTest {
     create("earth.", "earth", 1);
     replica.await(large);
     assertThat(zone().size()).isEqualTo(LARGE + 2);
+  }
+
+  @Test
+  void aRecordThatDiffersOnlyInTheCaseOfANameIsRefused() {
+    for (String data :
+        List.of("HTTPS 1 %s", "NSAP-PTR %s", "LP 1 %s", "IPSECKEY 1 3 2 %s AQID", "TALINK . %s")) {
+      String old = "www.earth. 60 " + data.formatted("Svc.earth.");
+      String respelt = "www.earth. 60 " + data.formatted("svc.earth.");
+      assertThat(apply(add(old)).refusal()).isNull();
+      assertThat(apply(add(respelt)).refusal()).hasMessageContaining("case of a name");
+      assertThat(apply(edit(List.of(old), List.of(respelt))).refusal()).isNull();
+      assertThat(apply(add(old)).refusal()).hasMessageContaining("case of a name");
+    }
+    String withProtocol = "b.earth. 60 HTTPS 1 Svc.earth. alpn=";
+    assertThat(apply(add(withProtocol + "h2", withProtocol + "H2")).refusal()).isNull();
+  }
+
+  @Test
+  void whatWaitsItsTurnIsNotSavedOnceItsCallerHasLostTheRight() {
+    var first = updater.apply(List.of(large("a")));
+    awaitBusy();
+    var second = updater.apply(List.of(large("b")), this::requireRight);
+    var small = updater.apply(List.of(add(SECOND)), this::requireRight);
+    revoked = true;
+
+    assertThat(replica.await(first).count()).isEqualTo(1);
+    assertThat(replica.await(second).refusal()).hasMessage("revoked");
+    assertThat(replica.await(small).refusal()).hasMessage("revoked");
+    assertThat(zone().head().sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void aLargeTransactionEndsHalfWayOnceItsCallerHasLostTheRight() {
+    var large = updater.apply(List.of(large("a")), this::requireRight);
+    assertThat(scheduler.runUntil(() -> ledger.piece(EARTH, 1, 1) != null, 10_000)).isTrue();
+    revoked = true;
+
+    assertThat(replica.await(large).refusal()).hasMessage("revoked");
+    assertThat(apply(add(SECOND)).serials()).containsEntry(EARTH, 2);
+    assertThat(at("a0.earth.")).isEmpty();
+  }
+
+  private void requireRight() {
+    if (revoked) {
+      throw new Refusal(Refusal.Reason.FORBIDDEN, "revoked");
+    }
   }
 
   private void awaitBusy() {

@@ -1,0 +1,13 @@
+# A transaction was saved seconds after its token was revoked
+
+Script: `revoked_token_finishes_queued_transaction`. It has no id. Found by the independent check of the clients.
+
+**How it showed.** A large transaction waited for others to end. Its token was deleted, and new calls got 401. It was saved 3 to 5 s later, with 200. That breaks G20.
+
+**Cause.** The grant was last checked when the transaction was handed to `Updater`.
+
+**Fix.** Each request carries a check of its grant, which runs just before each of its commands is proposed. The same mistake was in small updates that wait behind a large one, by HTTP or RFC 2136, and in `zone load`. They get the same check.
+
+**Test.** Two cases of `UpdaterTest`, whose names end in `HasLostTheRight`, failed without it. The script passes.
+
+**Cost.** One more look at the token or key for each request. A large transaction that ends half way keeps its place until the leader drops it, which takes about 2 s if another waits.
