@@ -7,7 +7,8 @@ Cause: TcpConnection.closeChannel clears `outgoing` but not the count `unsent`, 
   On plain TCP that write throws, but TlsStream.write of an empty buffer never touches the closed channel.
 --control: the clients read their replies before they close."""
 from clients_rig import *
-import ssl, struct
+import ssl
+import struct
 
 RESET, CONTROL = "--reset" in sys.argv, "--control" in sys.argv
 must(

@@ -28,12 +28,17 @@ form("earth")
 assert start("earth", EARTH).up
 time.sleep(3)
 call = http.client.HTTPConnection(EARTH, 8053, timeout=30)
-begin = lambda: call.request(
-    "POST",
-    "/v1/updates",
-    LINE[:9],
-    {"Authorization": "Bearer " + TOKEN, "Content-Length": len(LINE)},
-)
+
+
+def begin():
+    return call.request(
+        "POST",
+        "/v1/updates",
+        LINE[:9],
+        {"Authorization": "Bearer " + TOKEN, "Content-Length": len(LINE)},
+    )
+
+
 if WIDEN:
     begin()
     allow('"a.earth.", "*.earth."' if CONTROL else '"*.earth."')

@@ -23,7 +23,12 @@ open("nsd.conf", "w").write(
     f"zone:\n name: earth\n allow-notify: {EARTH} {name}\n request-xfr: {EARTH} {name}\n"
 )
 bg("nsd -d -c nsd.conf", "nsd.log")
-agree = lambda: wait(lambda: len({serial(ip, "earth.") for ip in (EARTH, BIND, NSD)}) == 1, 30)
+
+
+def agree():
+    return wait(lambda: len({serial(ip, "earth.") for ip in (EARTH, BIND, NSD)}) == 1, 30)
+
+
 assert agree()
 for verb, target in (("add", OLD), ("add", "svc.earth."), ("delete", OLD)):
     done = sp.run(
