@@ -303,6 +303,37 @@ class WantedNamesTest {
     assertThat(partials.names()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aDropBesideAMissLeavesTheNameItsProofs(boolean missFirst, boolean linked) {
+    install("earth.", MockSigner.NSEC, ADDRESS);
+    preload(HOST);
+    contact();
+    var open = sea.network.open;
+    sea.network.open = linked ? open : (_, _) -> false;
+    sea.network.delayMs = 5000;
+    Runnable miss = () -> mars.replica.entry(() -> partials.want(Name.of(WWW), Type.A, false));
+    Name apex = Name.of("earth.");
+    var names = List.of(new HeldName(apex, apex), new HeldName(apex, Name.of(HOST)));
+    Runnable drop = () -> mars.order(new PartialCommand.Drop(names));
+    (missFirst ? miss : drop).run();
+    sea.run(1000);
+    (missFirst ? drop : miss).run();
+    sea.network.open = open;
+
+    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) == Status.OK, 200_000)).isTrue();
+    sea.run(2000);
+    assertProved("earth.");
+    assertThat(sea.scheduler.runUntil(() -> status("earth.", Type.DNSKEY) == Status.MISS, 70_000))
+        .isFalse();
+    assertThat(status(HOST, Type.A)).isEqualTo(Status.MISS);
+
+    mars.order(
+        new PartialCommand.Drop(List.of(names.getFirst(), new HeldName(apex, Name.of(WWW)))));
+    contact();
+    assertThat(partials.names()).isZero();
+  }
+
   private void nextDay() {
     sea.skippedMs += Duration.ofDays(1).toMillis();
     sea.run(3000);

@@ -6,11 +6,14 @@ import interisland.replication.partial.ask.Holdings.Holding;
 import interisland.replication.partial.ask.Holdings.Stage;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
+import interisland.replication.partial.wire.ProofNames;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.xbill.DNS.Type;
 
@@ -23,6 +26,9 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   /** Reports of use are dropped while this many requests wait for the link. */
   private static final int MAX_QUEUE_FOR_REPORTS = 20_000;
 
+  /** With more names outstanding, any proof is taken to be needed. */
+  private static final int MAX_AWAITED_READ = 100;
+
   /**
    * Starts to let go of a name. If an operator has {@code ordered} that, no later use takes it
    * back.
@@ -30,6 +36,9 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   public void letGo(Holding holding, boolean ordered) {
     HeldName held = holding.held();
     Origin origin = origins.apply(holding.origin());
+    if (isFetched(origin, held) && mayProveAwaited(origin, held.name())) {
+      return;
+    }
     origin.forget(held.apex(), held.name());
     if (!isFetched(origin, held)) {
       holdings.remove(held);
@@ -38,6 +47,40 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
     } else if (holding.stage() != Stage.TOLD && holding.stage() != Stage.ORDERED) {
       holdings.setStage(holding, Stage.IDLE);
     }
+  }
+
+  /**
+   * Whether this may be one of the {@link ProofNames} of a name that is on its way. The origin
+   * sends none that it takes to be held, so they must stay.
+   */
+  private boolean mayProveAwaited(Origin origin, Name name) {
+    Zones zones = replica.zones().snapshot();
+    if ((zones.get(name) == null && !zones.hasCutBelow(name.wire(), name.length()))
+        || proofsOf(zones, name).isEmpty()) {
+      return false;
+    }
+    AwaitedName.Some awaited = AwaitedName.read(origin, 0, MAX_AWAITED_READ);
+    return awaited.next() != 0
+        || awaited.names().stream().anyMatch(each -> each.name().isWithin(name));
+  }
+
+  /**
+   * Called as a request for a name leaves. It may overtake one to forget its proofs, so those are
+   * taken back.
+   *
+   * @param done the zones for which this message has seen to that
+   */
+  void recallProofs(Name name, Set<Name> done) {
+    Zones zones = replica.zones().snapshot();
+    Zone zone = zones.enclosing(name);
+    if (zone != null && !zone.whole() && done.add(zone.apex())) {
+      proofsOf(zones, zone.apex()).forEach(this::recall);
+    }
+  }
+
+  private static List<HeldName> proofsOf(Zones zones, Name name) {
+    Zone zone = zones.enclosing(name);
+    return zone == null ? List.of() : ProofNames.of(zone, name, zones::enclosing);
   }
 
   /**

@@ -13,7 +13,9 @@ import interisland.replication.partial.wire.Turn;
 import interisland.replication.partial.wire.TurnQueue;
 import interisland.replication.partial.wire.ZoneQueues;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +241,7 @@ public final class Origin {
     int bytes = 0;
     long sent = requestsSent(store);
     int names = 0;
+    Set<Name> proved = new HashSet<>();
     // A message is read only once it is whole, so even in one lane light requests have their own.
     boolean heavy = unsent.hasNext(true);
     do {
@@ -251,6 +254,7 @@ public final class Origin {
           continue;
         }
         outstanding.moveToEnd(request.name(), wanted.sent(Math.max(1, replica.time())));
+        expiry.recallProofs(request.name(), proved);
         sent++;
       } else if (request.kind() == NameRequest.Kind.FORGET
           && !expiry.confirmForget(this, request)) {
