@@ -10,6 +10,7 @@ Cause: ReplyWriter.sendKeys sends nothing with the ASK, as the apex is still wat
 names that need it stay subscribed, and Expiry.letGo does not spare it for outstanding requests. Keeper asks again only once the apex has gone.
 --control gives the same drop a second before the misses.
 Run from the root of a checkout. Exits 1 while the fault is there."""
+import glob
 import sys
 from rig import *
 import lab as L
