@@ -47,6 +47,9 @@ public final class SerialGuard implements StateModule<Rewind> {
   /** The table of the replicas that are barred for {@link Waits} alone. */
   private static final int WAITING = 7;
 
+  /** More than any secondary is behind the serial that it was last offered. */
+  private static final int LAG = 1 << 30;
+
   private final StateContext replica;
   private final Waits waits;
   private final Predicate<Name> hadLocal;
@@ -261,6 +264,12 @@ public final class SerialGuard implements StateModule<Rewind> {
         LocalZones.goOnFrom(replica.zones(), apex, justNow.serial());
       }
       return waitEnded; // its tickets may now have to ask
+    }
+    boolean wasWhole = old != null && old.whole();
+    if (last != null && isReplica(zone) && !zone.whole() && (justNow == null || wasWhole)) {
+      // A whole copy may follow, of a history that began again at any serial. By then only this
+      // partial version is remembered.
+      serials.change(apex, record -> record.noteReuse(last.serial() - LAG, last.serial()));
     }
     if (justNow == null) {
       LastShown.forget(replica.store(), apex);
