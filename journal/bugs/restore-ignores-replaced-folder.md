@@ -13,7 +13,7 @@ Members must begin alike, so the restore cannot apply these itself. Printing the
 
 **Cost.** A folder that is older than the backup can hide again what was published in between. `resume` lists it.
 
-**What is left.** With the folders lost, the island has the same bytes with the move and without it, and `resume` must need no link (`@KnownBug` "KW18" and "KW16"). A folder of 0.5 tells nothing of these. A gateway that starts only after `resume` is too late for all but the hides. Replicas are not held to the folder's serials.
+**What is left.** With the folders lost, the island has the same bytes with the move and without it, and `resume` must need no link (`@KnownBug` "KW18" and "KW16"). A folder of 0.5 [told nothing of these](replace_over_folder_of_05_forgets_what_it_knew.md). A gateway that starts only after `resume` is too late for all but the hides. Replicas are not held to the folder's serials.
 
 ## What an independent check then tried
 

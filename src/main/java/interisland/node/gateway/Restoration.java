@@ -4,8 +4,11 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
+import interisland.base.store.Folders;
+import interisland.base.store.Store;
 import interisland.base.time.MissionClock;
 import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.Founding;
@@ -77,7 +80,7 @@ public record Restoration(
    * @param logDamaged whether the log may have ended early
    * @param lostHistory the zones whose history could not be read
    * @param descent null if an earlier program read the folder
-   * @param recollection null likewise
+   * @param recollection null likewise, until {@link #recollect}
    */
   public record Salvaged(
       Path checkpoint,
@@ -123,6 +126,34 @@ public record Restoration(
         salvager.lostHistory,
         salvager.descent,
         salvager.recollection);
+  }
+
+  /**
+   * Adds the recollection to what an earlier program read. It has no roster, as that program never
+   * knew whether it had forgotten a site.
+   */
+  public static Salvaged recollect(String island, Disk disk, Curves curves, Salvaged held) {
+    Checkpoint checkpoint = Checkpoint.read(held.checkpoint());
+    Path working = DataFolder.ofStopped(disk).newScratch("recollected");
+    try (Store store = disk.openCopy(checkpoint.store(), working)) {
+      Island read = Offline.island(island, store, curves, held.time());
+      read.state()
+          .restore(held.checkpoint(), held.position(), checkpoint.manifest().mark().voters());
+      Recollection known = Recollection.of(read);
+      return new Salvaged(
+          held.checkpoint(),
+          held.epoch(),
+          held.position(),
+          held.time(),
+          held.serials(),
+          held.skipped(),
+          held.logDamaged(),
+          held.lostHistory(),
+          held.descent(),
+          new Recollection(known.hidden(), known.left(), known.followed(), null));
+    } finally {
+      Folders.delete(working);
+    }
   }
 
   /** Writes a node's first checkpoint. What its folder held is set aside, once all else is done. */

@@ -161,6 +161,11 @@ public final class StoppedNode implements AutoCloseable {
     return Restoration.salvage(config.party().name(), disk, Curves.REAL, earlier);
   }
 
+  /** See {@link Restoration#recollect}. */
+  public Restoration.Salvaged recollect(Restoration.Salvaged held) {
+    return Restoration.recollect(config.party().name(), disk, Curves.REAL, held);
+  }
+
   /** The term of the last entry that a salvage took. A later term outranks a longer log. */
   public static long lastTerm(Restoration.Salvaged salvaged) {
     return Checkpoint.read(salvaged.checkpoint()).manifest().mark().term();

@@ -116,19 +116,35 @@ final class RestoreCommand implements Callable<Integer> {
     try {
       try (StoppedNode node = new StoppedNode(config)) {
         boolean repeated = epoch != null && node.wasFoundedIn(epoch);
-        if (repeated || !node.holdsState() || LastRelease.owns(config.data())) {
+        if (repeated || !node.holdsState()) {
+          return Optional.empty();
+        }
+        if (LastRelease.owns(config.data())) {
+          output.note("A folder of 0.4 is not read, so repeat every order since the backup");
           return Optional.empty();
         }
       }
       output.note("Reading the serials in " + config.data());
       Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
-        return Optional.of(node.salvage(earlier));
+        return Optional.of(withRecollection(node, node.salvage(earlier)));
       }
     } catch (IOException | RuntimeException e) {
       output.note(
           "The folder cannot be read, so only the backup's ceilings count: " + e.getMessage());
       return Optional.empty();
+    }
+  }
+
+  /** The folder's serials count even if the rest cannot be read. */
+  private Restoration.Salvaged withRecollection(StoppedNode node, Restoration.Salvaged held) {
+    try {
+      return held.recollection() == null ? node.recollect(held) : held;
+    } catch (RuntimeException e) {
+      output.note(
+          "Only the folder's own serials can be read, so repeat every order since the backup: "
+              + e.getMessage());
+      return held;
     }
   }
 

@@ -146,6 +146,24 @@ class UpgradeFrom05IT {
   }
 
   @Test
+  void aRestoreKeepsTheHidesOfAFolderThatHasNotSwitched() throws Exception {
+    try (Drill drill = released("replace-05", 1)) {
+      Path backup = drill.file("earth.backup");
+      drill.lab().command("backup", backup, "--island=earth").ok();
+      drill.kill("tharsis-1");
+      drill.lab().command("hide", "*.crew.earth.", "--island=earth").ok();
+      drill.kill("earth-1");
+
+      Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").ok();
+      drill.start("earth-1");
+      drill.awaitAlarm("earth-1", "awaits-resume");
+
+      assertThat(drill.lab().command("resume", "--island=earth").ok())
+          .contains("Hidden from other islands: *.crew.earth.");
+    }
+  }
+
+  @Test
   void aNumberedExportIsLoadedAtAGatewayThatHasNotBeenUpgraded() throws Exception {
     try (Drill drill = released("export-05", 1)) {
       String export = drill.lab().command("zone", "export", "earth.", "--island=earth").ok();
