@@ -43,6 +43,9 @@ final class LaterLoads {
   /** What the export had, and the zone has no longer. */
   private final Set<Rr> dropped = new HashSet<>();
 
+  /** What was added and deleted again, or the other way round. A copy may date from between. */
+  private final Set<Rr> takenBack = new HashSet<>();
+
   /** The SOA's signatures that have been replaced since the export. Each is of an older serial. */
   private final Set<Rr> outdated = new HashSet<>();
 
@@ -80,6 +83,11 @@ final class LaterLoads {
     }
     LaterLoads since = new LaterLoads(load);
     history.edits(exported.orElseGet(history::oldest), held.head().sequence(), since::take);
+
+    if (!sameFile) {
+      since.gained.addAll(since.takenBack);
+      since.dropped.addAll(since.takenBack);
+    }
 
     // If the history does not reach back to another file's export, any record may be newer.
     boolean unknown = exported.isEmpty() && !sameFile;
@@ -158,8 +166,8 @@ final class LaterLoads {
 
   /** An edit cancels its opposite, or else counts. */
   private void move(Rr record, Set<Rr> opposites, Set<Rr> counted) {
-    if (counts(record) && !opposites.remove(record)) {
-      counted.add(record);
+    if (counts(record)) {
+      (opposites.remove(record) ? takenBack : counted).add(record);
     }
   }
 

@@ -339,6 +339,23 @@ class KeptUpdatesIT {
   }
 
   @Test
+  void aCopyFromBetweenTwoLoadsDoesNotUndoTheSecond() throws Exception {
+    try (Drill drill = Drill.alone("copy-between-loads", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1, BARN)).ok();
+      String export = lab.command("zone", "export", "farm.earth.").ok();
+      int serial = 2;
+      for (String between :
+          List.of(export + "pump.farm.earth. 60 A 10.0.0.3\n", export.replaceFirst("barn.*", ""))) {
+        lab.command("zone", "load", edited(drill, between, serial++, "alpha")).ok();
+        lab.command("zone", "load", edited(drill, export, serial++, "alpha")).ok();
+        assertThat(lab.command("zone", "load", copied(drill, between, 99, "alpha")).err())
+            .contains("the file was exported at serial");
+      }
+    }
+  }
+
+  @Test
   void overHttpOnlyTheSameNamedFileUndoesALoad() throws Exception {
     try (Drill drill = Drill.alone("http-exports", 1)) {
       drill.lab().command("zone", "add", farm(drill, 1)).ok();

@@ -164,6 +164,15 @@ class UpgradeFrom05IT {
   }
 
   @Test
+  void backupsAreSupersededAtAGatewayThatHasNotBeenUpgraded() throws Exception {
+    try (Drill drill = released("supersede-05", 1)) {
+      Path file = drill.file("backup.zip");
+      assertThat(drill.lab().command("backup", file, "--supersede", "--island=earth").ok())
+          .contains("All earlier backups are void");
+    }
+  }
+
+  @Test
   void aNumberedExportIsLoadedAtAGatewayThatHasNotBeenUpgraded() throws Exception {
     try (Drill drill = released("export-05", 1)) {
       String export = drill.lab().command("zone", "export", "earth.", "--island=earth").ok();
