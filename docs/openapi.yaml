@@ -1147,15 +1147,13 @@ paths:
       x-access: island-admin
       security: [{token: []}]
       responses:
-        "200": {description: "A backup is void once `settled` has passed the `last` from before it began. `superseding` is the round that awaits its backup, or 0.", content: {application/json: {schema: {type: object, properties: {last: {type: integer}, settled: {type: integer}, superseding: {type: integer}}}}}}
+        "200": {description: "A backup is void once `settled` has passed the `last` from before it began.", content: {application/json: {schema: {type: object, properties: {last: {type: integer}, settled: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup:
     get:
       summary: Save the island, with its private keys
       x-access: island-admin
       security: [{token: []}]
-      parameters:
-        - {name: supersedes, in: query, schema: {type: boolean}, description: "This is the backup for the new ceilings. Any other backup takes back those that still await one."}
       responses:
         "200": {description: "Done.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}

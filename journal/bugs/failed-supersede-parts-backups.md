@@ -10,26 +10,25 @@ It has no script. Found by the listing of known bugs (KW16 a).
 
 **Tests.** `CeilingsTest.backupsOnEitherSideOfAFailedSupersedePassEachOther` and `VoidBackupsIT.aSupersedeWhoseBackupFailsTakesItsCeilingsBack`.
 
-**Cost.** One more call. A command that is killed takes nothing back, so [the next backup does](#a-command-that-was-killed).
+**Cost.** One more call. A command that is killed takes nothing back (`@KnownBug` "killed-supersede"). After an hour `serial-ceiling` asks for it again.
 
 ## What an independent check then tried
 
 An independent check made a `backup --supersede` that asked for serial 1,000 million fail on a full disk. A restore from the next plain backup began near 100 million, so the new ceilings had been taken back.
 
-## A command that was killed
+## A mend for the killed command, which was undone
 
-This was the expected failure `killed-supersede`.
+In fe2ea50e, a plain backup first took back any ceilings that still awaited their backup. The superseding one marked its call, and failed if its ceilings had gone meanwhile.
 
-**Fix.** A plain backup first takes back any ceilings that still await their backup (`CeilingRoutes.beforeBackup`). The superseding one names itself in its call. If its ceilings were taken back meanwhile, it fails and saves no file, which meets the objection above.
-
-| option | why not |
+| other ways | why not |
 |---|---|
 | Refuse a plain backup meanwhile | After a kill, no routine backup would be taken until an operator acts. |
 | Restore a plain backup by the earlier ceilings | If the `--supersede` did finish, the newest file would be void. |
 | Take back only a reset that is some minutes old | A backup within those minutes would have the fault. |
 
-**Tests.** `CeilingsIT.backupsOnEitherSideOfAKilledSupersedeHaveTheSameCeilings` began at 1,000 million without the fix. `VoidBackupsIT.norIsASupersedingOneWhoseCeilingsWereTakenBack`. `CeilingsTest.soTheyDoIfItsCommandWasKilled` has lost its mark, and its helper takes the route's new step.
+The independent check found two faults in it.
 
-**Cost.** A routine backup that begins during a `--supersede` makes that one fail. No stored state or log command changed.
+- `supersede_fails_across_versions`: 0.5 refuses the mark, so the command always failed there. A header mended that, and `UpgradeFrom05IT` keeps the case.
+- `failed_supersede_replaces_good_backup`: a routine backup just before the last call made the command fail after it had replaced a good backup with a void one. Two restores then showed 1,000,000,058 and 100,000,173. That came unaided in one of eight overlapping pairs.
 
-**What is left.** The command's own file has ceilings that never count, if it is stopped in the moment between saving that and its last call. So has a plain backup whose checkpoint comes just after a `--supersede` began, if that one then fails.
+The second is the objection above, and needs no fault at all, so it is worse than the old bug. Making the last call before the file is replaced would only move the gap: a kill there would leave every backup void. `killed-supersede` stays open.

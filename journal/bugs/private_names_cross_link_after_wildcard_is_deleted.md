@@ -1,15 +1,10 @@
-# Private names crossed the link after a wildcard was deleted
+# Private names cross the link after a wildcard is deleted
 
-Script: `private_names_cross_link_after_wildcard_is_deleted`. It has no id. Found by the independent check of the mends for moves. [A mend](arpa_zones_private_names_are_denied.md) caused it.
+**Open.** Script: `checks/known/private_names_cross_link_after_wildcard_is_deleted.py`. It has no id. Found by the independent check of the mends for moves.
 
-**How it showed.** Absent private names below its parent still got tickets.
+**How it shows.** Absent private names below its parent still get tickets. [A mend](arpa_zones_private_names_are_denied.md) caused it.
 
-**Cause.** `Publisher.deeds` kept a listed name for as long as any name lay below it. So it also kept an ordinary name that was deleted above another.
+**Cause.** `Publisher.deeds` keeps a listed name for as long as any name lies below it.
 
-**Fix.** Such a deletion has the zone searched again, and what a search finds replaces what was listed.
-
-**Test.** `CutsTest.aDeletedPrivateNameNoLongerStandsForThoseBelowIt`, seen to fail without the fix.
-
-**Cost.** That deletion reads the whole zone twice. Deleting a name with none below it costs no more than before.
-
-**What is left.** A parent that was listed for over 64 names stays until they have all gone, or the zone is searched. Counting them would read the whole zone at every deletion.
+**A mend that was undone.** In 9483a4f0, such a deletion had the whole zone searched again, and the script passed. The independent check then deleted one private wildcard from a large `in-addr.arpa.` (`deleted_private_wildcard_kills_gateway`).
+With 800,000 private names a gateway of 256 MiB ran out of heap, and with 500,000 all updates waited 12 s, against 9 ms. That is worse than a needless ticket. A fix must search outside the log's entry, in bounded steps.

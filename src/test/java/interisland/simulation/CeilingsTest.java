@@ -133,6 +133,7 @@ class CeilingsTest {
   }
 
   @Test
+  @KnownBug("killed-supersede")
   void soTheyDoIfItsCommandWasKilled() {
     restoreAroundSupersede(false, "killed-supersede");
   }
@@ -586,16 +587,7 @@ class CeilingsTest {
     return world.await(gateway().updater().apply(transactions));
   }
 
-  /** The steps of a plain `backup`. */
   private Path backUp() {
-    long unfinished = gateway().island().ceilings().rounds().superseding();
-    if (unfinished != 0) {
-      order(new CeilingCommand.Abandon(unfinished));
-    }
-    return save();
-  }
-
-  private Path save() {
     order(new CeilingCommand.BackingUp());
     try (var pinned = world.await(gateway().cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());
@@ -605,7 +597,7 @@ class CeilingsTest {
   private Path supersede(Jump... jumps) {
     long round = order(new CeilingCommand.Supersede(List.of(jumps)));
     world.run(1000);
-    Path backup = save();
+    Path backup = backUp();
     order(new CeilingCommand.Superseded(round));
     return backup;
   }

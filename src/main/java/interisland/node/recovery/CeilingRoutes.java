@@ -57,16 +57,8 @@ public final class CeilingRoutes implements RouteGroup {
     call.json(200, read(ceilings::rounds));
   }
 
-  /**
-   * Returns once the state, and so any backup of it, knows that it has a backup. A plain backup
-   * ends an unfinished reset, which may never come to count, so that it has the ceilings of the
-   * earlier ones.
-   */
-  void beforeBackup(boolean supersedes) {
-    long unfinished = read(ceilings::rounds).superseding();
-    if (unfinished != 0 && !supersedes) {
-      var _ = give(new CeilingCommand.Abandon(unfinished));
-    }
+  /** Returns once the state, and so any backup of it, knows that it has a backup. */
+  void beforeBackup() {
     if (read(ceilings::mustHearOfBackup)) {
       var _ = give(new CeilingCommand.BackingUp());
     }

@@ -60,10 +60,7 @@ public final class RecoveryRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router
-        .get(MEMBERS, this::members)
-        .post(MEMBERS, this::change)
-        .add("GET", BACKUP, this::backUp, "supersedes");
+    router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
     ceilings.addTo(router);
     router.post(UPGRADE, this::upgrade);
   }
@@ -122,7 +119,7 @@ public final class RecoveryRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
     }
     try {
-      ceilings.beforeBackup(call.flag("supersedes"));
+      ceilings.beforeBackup();
       IslandState state = gateway.island().state();
       long now = state.clock().now();
       try (PinnedCheckpoint pinned = pin()) {

@@ -113,7 +113,7 @@ public final class Ceilings implements StateModule<CeilingCommand> {
     if (island.pending == null || island.pending != round) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "another backup has begun since this one, so this backup is void");
+          "another `backup --supersede` has begun since this one, so this backup is void");
     }
     requireEveryMember(island, round);
     island.awaitsBackup = false;
@@ -192,15 +192,12 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   /**
    * How far the resets have got. A backup is void once {@code settled} has passed the {@code last}
    * from before it began.
-   *
-   * @param superseding the reset that still awaits its backup, or 0
    */
-  public record Rounds(long last, long settled, long superseding) {}
+  public record Rounds(long last, long settled) {}
 
   public Rounds rounds() {
     IslandSerials island = IslandSerials.read(state);
-    Long awaited = island.awaitsBackup ? island.pending : null;
-    return new Rounds(island.round, island.settled, awaited == null ? 0 : awaited);
+    return new Rounds(island.round, island.settled);
   }
 
   /** The members that have yet to answer a roll call. */

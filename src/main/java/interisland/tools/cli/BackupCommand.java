@@ -164,24 +164,17 @@ final class BackupCommand implements Callable<Integer> {
 
   private BackupFile.Label download(ApiClient island, Path draft, long round) throws IOException {
     output.note("Waiting for a checkpoint, and copying it");
-    String path = Order.path(RecoveryRoutes.BACKUP, "supersedes", supersede ? true : null);
     try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
-        InputStream in = island.download(path, RecoveryRoutes.PATIENCE)) {
+        InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
       in.transferTo(Channels.newOutputStream(out));
       out.force(true);
     }
     output.note("Checking the copy");
     BackupFile.Label label = BackupFile.check(draft);
-    long settled = round(island, "settled");
-    if (settled > round) {
+    if (round(island, "settled") > round) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "a `backup --supersede` finished first and made this backup void, so it was not saved; run it again");
-    }
-    if (supersede && settled < round && round(island, "superseding") != round) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "another backup began meanwhile, so this one was not saved and supersedes none; run it again");
     }
     return label;
   }

@@ -165,28 +165,6 @@ class CeilingsIT {
     }
   }
 
-  @Test
-  void backupsOnEitherSideOfAKilledSupersedeHaveTheSameCeilings() throws Exception {
-    try (Drill drill = Drill.alone("killed-supersede", 1)) {
-      RunningLab lab = drill.lab();
-      lab.command("zone", "add", farm(drill, 1)).ok();
-      lab.command("backup", drill.file("before")).ok();
-      // The command's first call, which is all that it makes if it is then killed.
-      var _ =
-          drill
-              .client("earth-1")
-              .post(CeilingRoutes.SUPERSEDE + "?serials=farm.earth.=900000000", new byte[0]);
-      lab.command("backup", drill.file("after")).ok();
-      drill.kill("earth-1");
-
-      Shell.interisland("restore", drill.file("after"), drill.config("earth-1"), "--replace").ok();
-      lab.restart("earth-1");
-      lab.resume("earth");
-      long serial = lab.command("history", "farm.earth.", "--json").json().path("serial").asLong();
-      assertThat(serial).isBetween(100_000_000L, 101_000_000L);
-    }
-  }
-
   private static Path farm(Drill drill, long serial) throws IOException {
     return Files.writeString(
         drill.file("farm.zone"),

@@ -28,7 +28,6 @@ class VoidBackupsIT {
   private final AtomicInteger downloads = new AtomicInteger();
   private final AtomicInteger abandoned = new AtomicInteger();
   private volatile boolean cutShort;
-  private volatile boolean takenBack;
   private final Path file;
   private final Path token;
 
@@ -78,16 +77,6 @@ class VoidBackupsIT {
   }
 
   @Test
-  void norIsASupersedingOneWhoseCeilingsWereTakenBack() throws Exception {
-    takenBack = true;
-
-    assertThat(
-            Shell.interisland("backup", file, "--supersede", server(), "--token-file", token).err())
-        .contains("another backup began");
-    assertThat(file).doesNotExist();
-  }
-
-  @Test
   void aSupersedeWhoseBackupFailsTakesItsCeilingsBack() throws Exception {
     cutShort = true;
 
@@ -115,8 +104,6 @@ class VoidBackupsIT {
       if (path.equals(RecoveryRoutes.BACKUP)) {
         downloads.incrementAndGet();
         body = cutShort ? Arrays.copyOf(backup, 100) : backup;
-      } else if (path.equals(CeilingRoutes.ROUNDS) && takenBack) {
-        body = "{\"last\": 1, \"settled\": 0, \"superseding\": 0}".getBytes(UTF_8);
       } else if (path.equals(CeilingRoutes.ABANDON)) {
         abandoned.incrementAndGet();
       }

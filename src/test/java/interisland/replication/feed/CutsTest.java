@@ -255,25 +255,6 @@ class CutsTest {
     assertThat(mars.status("8.4." + parent)).isEqualTo(Answer.Status.NXDOMAIN);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"*.0.10.in-addr.arpa.", "0.10.in-addr.arpa."})
-  void aDeletedPrivateNameNoLongerStandsForThoseBelowIt(String deleted) {
-    String kept = "1.1.0.10.in-addr.arpa.";
-    String absent = "7.7.0.10.in-addr.arpa.";
-    earth.add("in-addr.arpa.", List.of(kept, deleted, "1.1.168.192.in-addr.arpa."));
-    expect(mars, "host1.earth.", Answer.Status.OK);
-    sea.run(3000);
-    assertThat(mars.status(absent)).isEqualTo(Answer.Status.MISS);
-
-    earth.update("in-addr.arpa.", List.of(deleted), List.of());
-    sea.run(3000);
-
-    assertThat(mars.status(absent)).isEqualTo(Answer.Status.NXDOMAIN);
-    expect(mars, kept, Answer.Status.OK);
-    expect(mars, "1.1.168.192.in-addr.arpa.", Answer.Status.OK);
-    expect(mars, "0.10.in-addr.arpa.", Answer.Status.NODATA);
-  }
-
   @Test
   void aWildcardBelowALoopbackNameIsListedAsItself() {
     earth.add("in-addr.arpa.", List.of("*.1.0.0.127.in-addr.arpa."));

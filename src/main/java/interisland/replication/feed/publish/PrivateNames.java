@@ -8,7 +8,6 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.LocalZones;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,22 +28,24 @@ record PrivateNames(Function<Name, @Nullable Zone> published) {
   /** Beyond so many in one built-in zone, names are listed by their parents. */
   private static final int MAX_A_ZONE = 64;
 
-  /** What a search of the chosen zones finds, and those of the others' candidates that exist. */
-  SortedSet<Name> among(Stream<Name> candidates, Predicate<Zone> chosen) {
-    List<Zone> searched = catchAlls().filter(chosen).toList();
-    Stream<Name> kept =
-        candidates.filter(name -> searched.stream().noneMatch(zone -> isIn(zone, name)));
+  /** Those of the candidates that exist, with any that a search of the chosen zones finds. */
+  SortedSet<Name> among(Stream<Name> candidates, Predicate<Zone> searched) {
     Stream<Name> found =
-        searched.stream()
+        catchAlls()
+            .filter(searched)
             .filter(zone -> apexesIn(zone).findAny().isPresent())
             .flatMap(
                 zone ->
                     StreamSupport.stream(zone.names().spliterator(), false)
                         .filter(
                             name -> LocalZones.denying(name) != null && !zone.at(name).isEmpty()));
-    return Stream.concat(kept, found)
+    return Stream.concat(candidates, found)
         .filter(this::exists)
-        .map(PrivateNames::listedAs)
+        .map(
+            name ->
+                name.isWildcard() && LocalZones.denying(name.parent()) != null
+                    ? name.parent()
+                    : name)
         .collect(
             Collectors.groupingBy(
                 name -> requireNonNull(LocalZones.denying(name)), Collectors.toSet()))
@@ -57,32 +58,6 @@ record PrivateNames(Function<Name, @Nullable Zone> published) {
   /** Whether a zone has private names where none is listed, as in a list of an earlier release. */
   boolean lacksSomeOf(Zone zone, Collection<Name> listed) {
     return apexesIn(zone).anyMatch(apex -> listed.stream().noneMatch(name -> name.isWithin(apex)));
-  }
-
-  /**
-   * Whether a deletion has left a listed name with only the names below it. The list has left those
-   * out, so it takes a search to name them.
-   */
-  boolean hasEmptied(Zone zone, Collection<Name> changed, Collection<Name> listed) {
-    return changed.stream()
-        .filter(name -> isIn(zone, name) && zone.at(name).isEmpty())
-        .map(PrivateNames::listedAs)
-        .anyMatch(name -> zone.exists(name) && listed.contains(name));
-  }
-
-  private static Name listedAs(Name name) {
-    return name.isWildcard() && LocalZones.denying(name.parent()) != null ? name.parent() : name;
-  }
-
-  private boolean isIn(Zone zone, Name name) {
-    Zone home = home(name);
-    return home != null && home.apex().equals(zone.apex());
-  }
-
-  /** Our zone around the built-in zone that would deny a name. */
-  private @Nullable Zone home(Name name) {
-    Name apex = LocalZones.denying(name);
-    return apex == null ? null : Deeds.nearest(apex, published);
   }
 
   private Stream<Name> apexesIn(Zone zone) {
@@ -99,7 +74,7 @@ record PrivateNames(Function<Name, @Nullable Zone> published) {
   /** A built-in zone also stands in for a delegation of all its names, as in the public DNS. */
   private boolean exists(Name name) {
     Name apex = LocalZones.denying(name);
-    Zone zone = home(name);
+    Zone zone = apex == null ? null : Deeds.nearest(apex, published);
     return apex != null
         && zone != null
         && zone.whole()

@@ -187,7 +187,6 @@ public final class Publisher {
                 zone ->
                     replaced.contains(zone.apex())
                         || muchChanged.contains(zone.apex())
-                        || names.hasEmptied(zone, privateChanges, listed)
                         || (thorough && names.lacksSomeOf(zone, listed))));
   }
 
