@@ -11,3 +11,8 @@ Script: `revoked_token_finishes_queued_transaction`. It has no id. Found by the 
 **Test.** Two cases of `UpdaterTest`, whose names end in `HasLostTheRight`, failed without it. The script passes.
 
 **Cost.** One more look at the token or key for each request. A large transaction that ends half way keeps its place until the leader drops it, which takes about 2 s if another waits.
+
+## `zone add`
+
+The independent check found that the fix had missed `zone add` (`revoked_token_finishes_zone_add`): a zone of 2 million names was added 8 s after its token was revoked.
+The grant is now checked again before the command that installs the zone. That script passes. No test in CI shows this case, since nothing holds an add at that point for long enough to revoke a token without a race.

@@ -141,7 +141,7 @@ public final class ZoneRoutes implements RouteGroup {
     }
     boolean hidden = !local && (hide || received.hidden());
     var _ = Call.await(headroom.makeFor(apex, first), Orders.PATIENCE);
-    int serial = upload(zone, bound, keepSerial, base, local, awaited, hidden);
+    int serial = upload(call.permit(), zone, bound, keepSerial, base, local, awaited, hidden);
     call.json(
         200,
         Map.of(
@@ -202,6 +202,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** Returns the zone's serial. */
   private int upload(
+      Runnable permit,
       Zone zone,
       long bound,
       boolean keepSerial,
@@ -217,6 +218,7 @@ public final class ZoneRoutes implements RouteGroup {
             (index, part, last) ->
                 new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
     awaitBuilding(apex);
+    permit.run();
     return orders.give(
         new OwnZoneCommand.Install(
             apex, upload, parts, bound, keepSerial, base, local, !local && !awaited, hidden));
