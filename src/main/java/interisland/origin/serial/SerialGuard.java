@@ -107,7 +107,13 @@ public final class SerialGuard implements StateModule<Rewind> {
     boolean earlierCopy =
         justNow != null && !isOwn(zone) && !zone.info().barred() && justNow.follows(zone);
     int first = OwnSerials.serialOf(zone);
-    if (last != null && !earlierCopy && Serials.isAtLeast(last.serial(), first)) {
+    boolean unchanged =
+        last != null
+            && !isOwn(zone)
+            && last.serial() == first
+            && last.isComparableWith(zone)
+            && !last.differsFrom(zone);
+    if (last != null && !earlierCopy && !unchanged && Serials.isAtLeast(last.serial(), first)) {
       serials.change(apex, record -> record.noteReuse(first, last.serial()));
     }
   }
