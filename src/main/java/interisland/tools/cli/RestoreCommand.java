@@ -127,7 +127,13 @@ final class RestoreCommand implements Callable<Integer> {
       output.note("Reading the serials in " + config.data());
       Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
-        return Optional.of(withRecollection(node, node.salvage(earlier)));
+        Restoration.Salvaged held = node.salvage(earlier);
+        if (held.logDamaged()) {
+          output.note(
+              "The folder's log is damaged, so it counts only up to position %d. Use the newest backup, and repeat every order since it"
+                  .formatted(held.position()));
+        }
+        return Optional.of(withRecollection(node, held));
       }
     } catch (IOException | RuntimeException e) {
       output.note(

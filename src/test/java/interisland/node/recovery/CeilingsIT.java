@@ -165,6 +165,19 @@ class CeilingsIT {
     }
   }
 
+  @Test
+  void aRestoreSaysThatAFolderWithADamagedLogCountsOnlyInPart() throws Exception {
+    try (Drill drill = Drill.alone("replaced-damaged-log", 1)) {
+      Path backup = drill.file("earth.backup");
+      drill.lab().command("backup", backup).ok();
+      drill.kill("earth-1");
+      Files.delete(drill.data("earth-1").resolve("log/CURRENT"));
+
+      assertThat(Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").err())
+          .contains("log is damaged");
+    }
+  }
+
   private static Path farm(Drill drill, long serial) throws IOException {
     return Files.writeString(
         drill.file("farm.zone"),

@@ -1,0 +1,13 @@
+# `restore --replace` took a damaged folder for a whole one
+
+Script: `replace_over_damaged_log_is_silent`. It has no id. Found by the independent check of the mends for salvage.
+
+**How it showed.** One bit flipped in a lone gateway's log. `restore --replace`, with a void backup, said that it was reading the folder, and nothing of the damage. A later `hide` was gone, and hosts got serial 100,000,072 after 2,027,010,850.
+
+**Cause.** The folder is read only up to the damage, and `RestoreCommand.held` never asked whether there was any.
+
+**What changed.** The command says so, as it does of a folder that it cannot read at all. The script asks for no more, and passes.
+
+**Still open.** That is a warning, and no fix of the loss. What lay past the damage is gone as if the folder were lost, which is `void-backup-with-no-folder` and `hide-that-never-left`. Refusing without `--leap`, as `salvage` does, would cost every restore from a sound backup its room for serials, and would not bring a `hide` back.
+
+**Test.** `CeilingsIT.aRestoreSaysThatAFolderWithADamagedLogCountsOnlyInPart` failed without the change.
