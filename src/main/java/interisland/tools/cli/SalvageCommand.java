@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
     description = "Carry an island on from one stopped gateway, when a majority is gone for good.")
 final class SalvageCommand implements Callable<Integer> {
   static final String WHICH_SURVIVOR =
-      "Of several gateways, salvage from the one that shows the highest term, and among those the highest position. Another may lack saved updates.";
+      "Of several gateways, salvage from the one that shows the highest epoch, then the highest term, then the highest position. Another may lack saved updates.";
 
   @Parameters(paramLabel = "CONFIG", description = "The survivor's.")
   private Path file = Path.of("");
@@ -57,6 +57,7 @@ final class SalvageCommand implements Callable<Integer> {
           .forEach((zone, serial) -> held.put(zone.toString(), Integer.toUnsignedLong(serial)));
       Map<String, Object> result = new LinkedHashMap<>();
       result.put("done", accepted);
+      result.put("held_epoch", salvaged.epoch());
       result.put("term", StoppedNode.lastTerm(salvaged));
       result.put("position", salvaged.position());
       result.put("holds_until", Instant.ofEpochMilli(salvaged.time()).toString());
@@ -114,7 +115,7 @@ final class SalvageCommand implements Callable<Integer> {
   private static String risk(
       NodeConfig config, Restoration.Salvaged salvaged, Map<String, Long> held) {
     return """
-        %s holds the log up to position %d, of term %d, which is all that it heard until at least %s.
+        %s holds the log up to position %d, of term %d in epoch %d, which is all that it heard until at least %s.
         %s
         What may be lost: updates after these serials, and tickets and inbox entries, that only the
         other members saved. An update that was never acknowledged may take effect."""
@@ -122,6 +123,7 @@ final class SalvageCommand implements Callable<Integer> {
             config.node(),
             salvaged.position(),
             StoppedNode.lastTerm(salvaged),
+            salvaged.epoch(),
             Instant.ofEpochMilli(salvaged.time()),
             NewEpoch.table(
                 List.of("ZONE", "SERIAL"),

@@ -166,6 +166,20 @@ class FoundingIT {
   }
 
   @Test
+  void aPreviewOfASalvageRanksFoldersByTheirEpochFirst() throws Exception {
+    long next =
+        Shell.interisland("salvage", config(1), "--accept-loss", "--json")
+            .json()
+            .path("epoch")
+            .asLong();
+
+    var preview = Shell.interisland("salvage", config(1));
+
+    assertThat(preview.out()).contains("in epoch " + next);
+    assertThat(preview.err()).contains("the highest epoch, then the highest term");
+  }
+
+  @Test
   void aSalvageOfADamagedLogTrustsNoCeiling() throws Exception {
     Files.delete(data(1).resolve("log/CURRENT"));
 

@@ -1,0 +1,13 @@
+# The advice on salvage chose a folder of an earlier epoch
+
+Script: `highest_term_picks_folder_of_earlier_epoch`. It has no id. Found by the independent check of [the mend that ranks by term](skip-runbook-takes-a-lagging-gateway.md), which had caused it.
+
+**How it showed.** An island was salvaged, and took 20 updates. When it needed a second salvage, a machine from before the first had been repaired. Its folder showed term 5, and the live one term 2. Following the advice lost all 20. That breaks B13.
+
+**Cause.** Terms begin again at 1 in each epoch, and the preview showed no epoch.
+
+**Fix.** The preview shows the epoch (`held_epoch` in JSON), and the advice ranks by that first.
+
+**Test.** `FoundingIT.aPreviewOfASalvageRanksFoldersByTheirEpochFirst` failed without it. The script passes.
+
+**Cost.** None.
