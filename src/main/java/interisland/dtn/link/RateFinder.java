@@ -160,6 +160,8 @@ final class RateFinder {
             .filter(due -> due.earliest() - now <= timing.roundTrip())
             .isPresent()) {
       doubt.beginBurst();
+    } else if (doubting && isFailingSoFar()) {
+      endTrial(rate);
     } else if (doubting) {
       forget();
     } else if (rate < planned) {
@@ -167,6 +169,12 @@ final class RateFinder {
       beginTrial((double) planned, HEADROOM * usual);
       doubting = true;
     }
+  }
+
+  /** On a thin link with gaps, the next test can be due before a trial has all its samples. */
+  private boolean isFailingSoFar() {
+    return !samples.isEmpty()
+        && samples.stream().allMatch(sample -> sample.delivered() < SUSPECT_BELOW * usual);
   }
 
   private void startWarily() {

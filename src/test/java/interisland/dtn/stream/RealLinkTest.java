@@ -126,6 +126,22 @@ class RealLinkTest {
   }
 
   @Test
+  void aThinLinkWithGapsKeepsTheRateThatItHasFound() {
+    var hours = new Space.Hours(0, 164 * SECOND, 337 * SECOND);
+    space
+        .link("a", "b", hours, 8300, 53 * SECOND, loss(0.2, 4).through(new Modem(3000, 738)))
+        .publish();
+    a = new Island(space, "a");
+    b = new Island(space, "b");
+    a.write("b", Channel.DELTA, 1000, 20_000);
+    space.run(2 * HOUR);
+    int before = b.read("a", Channel.DELTA);
+    space.run(8 * HOUR);
+    double most = 8 * 3600.0 * 164 / 337 * 3000 / 8 / 20_000;
+    assertThat((b.read("a", Channel.DELTA) - before) / most).isGreaterThan(0.22);
+  }
+
+  @Test
   void aMiddlingPacketCrossesThoughTheHalvesOfLargeOnesPassAllTheTime() {
     open(256_000, 300, Noise.NONE.through(new Modem(256_000, 790)));
     var _ = deliver(1);
