@@ -4,6 +4,7 @@ import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
@@ -145,6 +146,36 @@ class LostStateTest {
     restore.run();
 
     assertUpdateArrives();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseDiskHasGoneBackAndItIsTold(boolean byRelay) {
+    if (byRelay) {
+      planUntil(World.DAY);
+    } else {
+      Blueprint direct =
+          WorldTest.islands(1, true)
+              .speed(60)
+              .link("earth", "tharsis", Hours.ALWAYS, 64_000, 50, Noise.NONE);
+      world = new World(direct, 1).start();
+    }
+    assertUpdateArrives();
+    Machine tharsis = first(world, "tharsis");
+    MemoryDisk copy = tharsis.disk.snapshot();
+    rotate("earth");
+    assertUpdateArrives();
+    world.run(10_000);
+
+    tharsis.kill();
+    tharsis.disk = copy;
+    tharsis.start();
+
+    assertUpdateArrives();
+    assertThat(tharsis.alarms().active())
+        .extracting(Alarms.Alarm::kind)
+        .contains("rolled-back")
+        .doesNotContain("unknown-key");
   }
 
   @ParameterizedTest

@@ -258,7 +258,8 @@ public enum AlarmKind {
   private static final class Shared {
     static final String KEYS =
         "Compare `interisland party export` at both sites, and mend the one that is wrong"
-            + " with `interisland party add`";
+            + " with `interisland party add`. Other keys for a known party need"
+            + " `--replace-keys --local`";
     static final String VERSIONS =
         "Compare the versions that both sides run. If it recurs, keep the log and report it";
     static final String DISK = "Free space on the disk of its data folder, or replace that disk";

@@ -77,6 +77,8 @@ public final class Directory implements StateModule<DirectoryCommand> {
     notices = means;
     means.listen(packet -> gossip().receive(packet));
     means.watchTransit((from, to) -> gossip().introduce(from, to, replica.time()));
+    means.watchUnknownKeys(
+        from -> new MissingKeys(federationState(), gossip()).met(from, replica.time()));
   }
 
   /** Sets the first contents, at a founding. */

@@ -15,6 +15,12 @@ public interface Notices {
   /** The watcher hears the source and destination of each packet that is about to be passed on. */
   default void watchTransit(BiConsumer<String, String> watcher) {}
 
+  /**
+   * The watcher hears, while a command is applied, the claimed source of each packet of a stream
+   * that does not open and names no retired key.
+   */
+  default void watchUnknownKeys(Consumer<String> watcher) {}
+
   /** Takes a packet of ours into custody. At a gateway, only while a command is applied. */
   void send(CustodyQueue lane, Packet packet);
 

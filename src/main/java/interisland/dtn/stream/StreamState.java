@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ final class StreamState {
       new EnumMap<>(Transport.Channel.class);
   private final FadingAlarms badMessages;
   private Runnable rollbackListener = () -> {};
+  private Consumer<String> unknownKeyListener = _ -> {};
   private long budget;
   private long spent;
 
@@ -123,6 +125,10 @@ final class StreamState {
 
   void onRollback(Runnable listener) {
     rollbackListener = listener;
+  }
+
+  void onUnknownKey(Consumer<String> listener) {
+    unknownKeyListener = listener;
   }
 
   void send(String to, Transport.Channel channel, byte[] message) {
@@ -249,6 +255,7 @@ final class StreamState {
         keyAlarms.underRetiredKey(from, replica.clock().now());
       } else {
         keyAlarms.underUnknownKey(from, replica.clock().now());
+        unknownKeyListener.accept(from);
       }
       return;
     }

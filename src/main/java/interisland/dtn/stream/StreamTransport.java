@@ -316,6 +316,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       }
 
       @Override
+      public void watchUnknownKeys(Consumer<String> watcher) {
+        mail.onUnknownKey(watcher);
+      }
+
+      @Override
       public void send(CustodyQueue lane, Packet packet) {
         dispatch(lane, packet);
       }

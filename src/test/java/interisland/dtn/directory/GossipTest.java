@@ -11,6 +11,7 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.federation.trust.Keyring;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,33 @@ class GossipTest {
     }
     assertThat(parties.book(0).federation()).isEqualTo(before);
     assertThat(parties.book(0).log.end()).isZero();
+  }
+
+  @Test
+  void packetsUnderAnUnknownKeyBeginEverFewerLivesUntilAKeyComes() {
+    Parties parties = new Parties(3, 1, 1);
+    Gossip gossip = parties.at(1).gossip();
+    var missing = new MissingKeys(parties.book(1), gossip);
+    List<Integer> days = new ArrayList<>();
+    for (int day = 0; day < 100; day++) {
+      parties.passDays(1);
+      for (String claimed : List.of("p0", "p2", "p0")) {
+        long before = gossip.life();
+        missing.met(claimed, parties.now);
+        if (gossip.life() != before) {
+          days.add(day);
+        }
+      }
+    }
+    assertThat(days).containsExactly(0, 1, 3, 7, 15, 31, 63, 95);
+
+    parties.at(0).begin(parties.newKey().privateText());
+    parties.settle();
+    long before = gossip.life();
+    missing.met("p2", parties.now);
+    assertThat(gossip.life()).isGreaterThan(before);
+    parties.settle();
+    parties.assertAgreed();
   }
 
   @Test
