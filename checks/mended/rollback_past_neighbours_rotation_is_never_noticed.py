@@ -18,13 +18,22 @@ import lab as L
 
 control = "--control" in sys.argv
 L.PRODUCT = PRODUCT
-islands = {"earth": L.island("earth.", [L.write_zone(D, "earth.", "www A 192.0.2.80")], ["mars."], nodes=1), "mars": L.island("mars.", [L.write_zone(D, "mars.")], ["earth."], nodes=1)}
+islands = {
+    "earth": L.island(
+        "earth.", [L.write_zone(D, "earth.", "www A 192.0.2.80")], ["mars."], nodes=1
+    ),
+    "mars": L.island("mars.", [L.write_zone(D, "mars.")], ["earth."], nodes=1),
+}
 
 with L.lab_up(D, islands, [L.contact("earth", "mars", 0.2)]) as lab:
     node, data = {name: lab.nodes(name)[0] for name in islands}, D / "lab/mars-1/data"
 
     def admin(island, path, body=b""):
-        status, reply = L.http(f"{node[island]['http']}/v1/admin/{path}", body, Authorization="Bearer " + lab.endpoints["token"])
+        status, reply = L.http(
+            f"{node[island]['http']}/v1/admin/{path}",
+            body,
+            Authorization="Bearer " + lab.endpoints["token"],
+        )
         assert status == 200, reply
         return reply
 
@@ -69,6 +78,15 @@ with L.lab_up(D, islands, [L.contact("earth", "mars", 0.2)]) as lab:
     told = wait(lambda: "rolled-back" in alarms("mars"), 5)
     figure = f"Earth's update {'came' if heard else 'never came'}; alarms at Mars {alarms('mars')}, at Earth {alarms('earth')}"
     if "--remedy" in sys.argv:
-        print(sh(f"{II} party export earth --dir lab --island earth > p.toml; {II} party add p.toml --dir lab --island mars; {II} party add p.toml --replace-keys --local --dir lab --island mars"))
-        print("after the remedy:", arrives("mars", "third.earth.", 20), alarms("mars"), alarms("earth"))
+        print(
+            sh(
+                f"{II} party export earth --dir lab --island earth > p.toml; {II} party add p.toml --dir lab --island mars; {II} party add p.toml --replace-keys --local --dir lab --island mars"
+            )
+        )
+        print(
+            "after the remedy:",
+            arrives("mars", "third.earth.", 20),
+            alarms("mars"),
+            alarms("earth"),
+        )
 verdict(heard and told, figure)
