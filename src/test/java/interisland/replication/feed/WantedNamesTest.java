@@ -334,6 +334,22 @@ class WantedNamesTest {
     assertThat(partials.names()).isZero();
   }
 
+  @Test
+  void aMissThatOvertakesAnUnsubscribeComesWithItsKeys() {
+    install("earth.", MockSigner.NSEC, ADDRESS);
+    subscribe("earth.");
+    contact();
+    sea.network.lost = message -> message.channel() == Transport.Channel.CONTROL;
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns("earth.")));
+    sea.run(5000);
+    sea.network.delayMs = 5000;
+    mars.replica.entry(() -> partials.want(Name.of(WWW), Type.A, false));
+
+    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) == Status.OK, 200_000)).isTrue();
+    sea.run(2000);
+    assertProved("earth.");
+  }
+
   private void nextDay() {
     sea.skippedMs += Duration.ofDays(1).toMillis();
     sea.run(3000);

@@ -81,6 +81,7 @@ public final class ReplyWriter {
   private final List<ReplySection> borders = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
   private final Set<Name> proved = new HashSet<>();
+  private final Set<Name> provedForAnswer = new HashSet<>();
   private int work;
   private int bytes;
 
@@ -386,7 +387,7 @@ public final class ReplyWriter {
       end(subscription, after);
       return;
     }
-    sendKeys(zone);
+    sendKeys(zone, owed);
     if (owed || cause == Cause.COMPANION || !Arrays.equals(hash, sent)) {
       Name target = target(name, verdict);
       Item item = new Item(name, verdict, owed);
@@ -408,16 +409,21 @@ public final class ReplyWriter {
     }
   }
 
-  /** A zone's {@link ProofNames} go along with any of its names, unless a feed brings them. */
-  private void sendKeys(Zone zone) {
-    if (!proved.add(zone.apex())) {
+  /**
+   * A zone's {@link ProofNames} go along with any of its names, unless a feed brings them. A
+   * request may have overtaken the end of its own zone's feed, so an answer does not count on that
+   * one.
+   */
+  private void sendKeys(Zone zone, boolean asked) {
+    if (!(asked ? provedForAnswer : proved).add(zone.apex())) {
       return;
     }
     for (HeldName proof :
         ProofNames.of(
             zone, zone.apex(), name -> finder.of(name).stream().findFirst().orElse(null))) {
       if (subscriptions.watches.get(subscription(proof.apex(), proof.name())) == null
-          && !subscriptions.lists.isHeldWhole(proof.apex(), subscriber.island)) {
+          && ((asked && proof.apex().equals(zone.apex()))
+              || !subscriptions.lists.isHeldWhole(proof.apex(), subscriber.island))) {
         work++;
         subscribe(proof.name(), false, null, 0);
       }
