@@ -6,10 +6,12 @@ Script: `salvage_of_damaged_log_lowers_jumped_serial`. It has no id. Found by th
 
 **Cause.** A serial may use a raised ceiling once every member's log has it. A salvage ends at the damage, and trusted the ceilings that it had by then.
 
-**Fix.** A salvage of a damaged log refuses without `--leap`, as a restore does wherever it cannot trust the ceilings. The preview says so. Both scripts now do what the refusal says.
+**Fix.** A gateway notes each roll call in a small file of its own before it answers. If a damaged log ends before that roll call, a salvage refuses without `--leap`, as a restore does wherever it cannot trust the ceilings. So it does for a damaged log of 0.5, which kept no note. Both scripts now do what the refusal says.
+
+**A first fix was too wide.** It refused every damaged log. `flipped_bit_in_log_defeats_salvage` and `salvage_publishes_zone_that_config_hides` then failed, and the independent check noted that the needless `--leap` made earlier backups void.
 
 **Rejected.** Using a raised ceiling only once every member has a checkpoint with it. That would spare the operator the question, but each jump would wait for those checkpoints, and a salvage may start from the older checkpoint.
 
-**Test.** `FoundingIT.aSalvageOfADamagedLogTrustsNoCeiling`.
+**Tests.** `CeilingsIT.aSalvageNeedsALeapIfTheLostPartOfTheLogRaisedACeiling`, and `FoundingIT.aSalvageOfADamagedLogThatRaisedNoCeilingNeedsNoLeap`, which replaces the first fix's test.
 
-**Cost.** Every salvage of a damaged log needs `--leap`, though most lose no such entry. A leap that is too small shows older serials.
+**Cost.** One small synced write at each roll call. A leap that is too small shows older serials, and any leap makes earlier backups void.

@@ -184,7 +184,11 @@ public final class Gateway {
                           state.timekeeper().whenSure(readers::join);
                           state.start();
                           island.partials().start();
-                          new CeilingWatch(island.ceilings(), identity.self().name()).start();
+                          new CeilingWatch(
+                                  island.ceilings(),
+                                  identity.self().name(),
+                                  new RoundFile(environment.disk().root())::note)
+                              .start();
                         }));
   }
 

@@ -15,6 +15,8 @@ import interisland.node.config.SettingsFile;
 import interisland.node.convert.Launcher;
 import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
+import interisland.node.gateway.RoundFile;
+import interisland.origin.serial.Descent;
 import interisland.ticket.Journal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -171,9 +174,15 @@ public final class StoppedNode implements AutoCloseable {
     return Checkpoint.read(salvaged.checkpoint()).manifest().mark().term();
   }
 
+  /** Whether the lost part of a damaged log may have raised a ceiling. 0.5 kept no note of that. */
+  public boolean mayLackCeilings(Restoration.Salvaged salvaged) {
+    Descent held = Objects.requireNonNullElse(salvaged.descent(), Descent.UNKNOWN);
+    return salvaged.logDamaged() && !new RoundFile(disk.root()).isReachedBy(held);
+  }
+
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    if (salvaged.logDamaged() && choices.leap() == null) {
+    if (mayLackCeilings(salvaged) && choices.leap() == null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the lost part of the log may have raised the serials' ceilings, so they cannot be trusted. Give --leap with more than any serial has risen above those that the preview shows: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown");

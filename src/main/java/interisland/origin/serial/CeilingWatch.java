@@ -7,6 +7,7 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.origin.serial.IslandSerials.Backups;
 import interisland.zone.Zone;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,17 @@ public final class CeilingWatch {
   /** Time for the largest backup. */
   private static final int BACKUP_LOOKS = 3600;
 
+  /** Keeps a roll call outside the log, or throws {@link UncheckedIOException}. */
+  public interface Witness {
+    void note(long epoch, long round);
+  }
+
   private record Trouble(String cause, boolean urgent) {}
 
   private final Ceilings ceilings;
   private final IslandState state;
   private final String node;
+  private final Witness seen;
   private byte[] cursor = ApexSerials.TABLE;
 
   /** The trouble that the present pass over the records has found so far. */
@@ -52,7 +59,8 @@ public final class CeilingWatch {
   private long settled = -1;
   private boolean proposing;
 
-  public CeilingWatch(Ceilings ceilings, String node) {
+  public CeilingWatch(Ceilings ceilings, String node, Witness seen) {
+    this.seen = seen;
     this.ceilings = ceilings;
     this.node = node;
     state = ceilings.state();
@@ -74,6 +82,12 @@ public final class CeilingWatch {
   }
 
   private void answer(IslandSerials island) {
+    try {
+      seen.note(state.epoch(), island.round);
+    } catch (UncheckedIOException _) {
+      // The roll call waits for this gateway, and the next look tries again.
+      return;
+    }
     if (island.present.getOrDefault(node, 0L) < island.round && ceilings.members().contains(node)) {
       propose(new CeilingCommand.Present(node, island.round));
     }

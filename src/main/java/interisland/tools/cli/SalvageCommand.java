@@ -69,8 +69,11 @@ final class SalvageCommand implements Callable<Integer> {
       result.put("log_damaged", salvaged.logDamaged());
       if (salvaged.logDamaged()) {
         output.note(
-            "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged, so a salvage needs --leap."
+            "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged."
                 .formatted(salvaged.position()));
+      }
+      if (node.mayLackCeilings(salvaged)) {
+        output.note("That part may have raised the serials' ceilings, so a salvage needs --leap.");
       }
       Optional<String> tickets = node.ticketDamage();
       result.put("tickets_damaged", tickets.isPresent());

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The operator's steps around a serial's ceiling, on real processes. */
@@ -175,6 +176,37 @@ class CeilingsIT {
 
       assertThat(Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").err())
           .contains("log is damaged");
+    }
+  }
+
+  @Test
+  void aSalvageNeedsALeapIfTheLostPartOfTheLogRaisedACeiling() throws Exception {
+    try (Drill drill = Drill.alone("salvaged-jump", 1)) {
+      Path data = drill.data("earth-1");
+      Path config = drill.config("earth-1");
+      drill.lab().command("zone", "add", farm(drill, 1)).ok();
+      drill.kill("earth-1");
+      Folders.copy(data, drill.file("before"));
+      drill.lab().restart("earth-1");
+      drill.lab().command("zone", "load", farm(drill, DATE)).ok();
+      drill.kill("earth-1");
+      // The log loses the jump, which no checkpoint has.
+      for (String part : List.of("log", "checkpoints")) {
+        Folders.delete(data.resolve(part));
+        Folders.copy(drill.file("before").resolve(part), data.resolve(part));
+      }
+      Files.delete(data.resolve("log/CURRENT"));
+
+      assertThat(Shell.interisland("salvage", config, "--accept-loss").err())
+          .contains("cannot be trusted");
+      Shell.interisland(
+              "salvage",
+              config,
+              "--accept-loss",
+              "--leap",
+              1000,
+              "--serial=farm.earth.=" + (DATE + 1))
+          .ok();
     }
   }
 

@@ -180,12 +180,13 @@ class FoundingIT {
   }
 
   @Test
-  void aSalvageOfADamagedLogTrustsNoCeiling() throws Exception {
+  void aSalvageOfADamagedLogThatRaisedNoCeilingNeedsNoLeap() throws Exception {
     Files.delete(data(1).resolve("log/CURRENT"));
 
-    assertThat(Shell.interisland("salvage", config(1), "--accept-loss").err())
-        .contains("cannot be trusted");
-    Shell.interisland("salvage", config(1), "--accept-loss", "--leap", 1_000_000_000).ok();
+    var salvage = Shell.interisland("salvage", config(1), "--accept-loss");
+
+    salvage.ok();
+    assertThat(salvage.err()).contains("log is damaged");
   }
 
   @Test
