@@ -628,7 +628,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `witness-behind-a-hub` | fixed | [notes](bugs/witness-behind-a-hub.md) |
 | `foreign-zone-after-move` | fixed | [notes](bugs/foreign-zone-after-move.md) |
 | `many-zones-forgotten-and-reused` | fixed | [notes](bugs/zone-number-given-out-twice.md) |
-| `hubs-copy-over-a-fork` | fixed by [timelines](timelines.md) | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
+| `hubs-copy-over-a-fork` | fixed by [timelines](timelines.md), but open for an origin that resumes from a snapshot of memory | [notes](bugs/copy_replaces_forked_partial_unseen.md) |
 | `return-to-an-older-hub` | gone, as [no older party is heard](one-set-of-rules.md) | [notes](bugs/short_hub_outage_skips_serials_of_older_origin.md) |
 | `slow-clocks-set-too-far` | open; no fix is known | [notes](bugs/corrected_slow_clock_keeps_alarm.md) |
 | `move-unheard-after-restore` | fixed by [deeds](deeds.md) | [notes](bugs/restored_old_origin_shows_older_serial.md) |

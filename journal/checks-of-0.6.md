@@ -92,7 +92,7 @@ The mends of those faults were tried only briefly, or not at all.
 | one case of `ZoneAboveTest` | An absent name misses once before it is refused, which is the cost of KW28's mend. | accepted |
 | two cases of `OneFolderTest` | They had expected the bug. | accepted |
 
-Some lines of the README's known issues have no test that is expected to fail. Among them are most of KW19, KW29 at a partial replica, KC15, KC22, the two DNAMEs, the transfer of huge names, and the cases that were found only by reading.
+Some lines of the README's known issues have no test that is expected to fail. Among them are most of KW19, KW29 at a partial replica, KC15, KC22, KO22, KO26, two hanging entries in a log of 0.5, and the cases that were found only by reading.
 
 ## The mends after 072ddfd9
 
@@ -129,12 +129,12 @@ Seeds 7100000 to 7101999 ran on 5deb7f73, in blocks of 400. The block from 71012
 
 | failure | seeds |
 |---|---|
-| After a restore or salvage, and `serve-stale`, a fetched alias to an own name misses. Probably the target is absent or under a wildcard, and the island awaits its joins, which a mend of 0.6 brought. Not traced further. | 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101681, 7101882 |
-| A ticket is not answered in time. | 7100280, 7101657 |
+| After a restore or salvage, and `serve-stale`, a fetched alias to an own name misses. [The target is absent, and the island awaits its joins](bugs/alias-misses-after-serve-stale.md). The check now allows for that. | 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101681, 7101882 |
+| A ticket is not answered in time. The first seed [is mended](bugs/found-rate-is-forgotten-on-a-thin-link.md), and the second passes if it is given longer. | 7100280, 7101657 |
 | A name still misses when the time is up. | 7100999 |
 | The check's last comparison reads a damaged value, as in `check-reads-unnoticed-damage`. | 7101994 |
 
-Five seeds of `simulated_federations_fail` had been reshuffled, and no longer showed their failures. One has a successor above. These four are gone from it, so their kinds have no test, and none is known to be mended: 5106719, 5105700, 5101860 and 5115442. No independent check read that change.
+Five seeds of `simulated_federations_fail` had been reshuffled, and no longer showed their failures. One has a successor above. Seed 7100999 was added. These four are gone from it: 5106719, 5105700, 5101860 and 5115442. The third is KW1, which is mended and has a test. The others' kinds have none, and are not known to be mended. An independent check confirmed that the five pass, and that the script is weaker for it.
 
 ## Leads that nobody has tried
 
@@ -149,6 +149,11 @@ Five seeds of `simulated_federations_fail` had been reshuffled, and no longer sh
 - `Feeds.Broadcast` does not pass on `hidingChanged`, which `Claims` calls on it.
 - A subscriber whose disks went back, with nothing to send, applied no update for five to ten minutes.
 - Loads that run at once may each take a quarter of the heap (`ZoneDifference.between`). `history` and `LaterLoads` may have no budget.
-- The highest position of a salvage ignores terms, so a deposed leader with a longer tail might be chosen.
+- A salvage applies a leader's uncommitted end. Its answers may take inbox numbers that the others gave to other answers. Two simulated attempts did not show it.
+- A large transaction that waits its turn may outlive its client's close.
+- A TLS handshake fails if the server name has a trailing dot or an underscore, or is an IPv6 address.
+- A reply to `hide` may show every pattern to a token that is limited to zones.
+- A `rewind` after a restore once left two adopting islands under `older-serial`.
+- A refused `restore` may leave `replaced.cbor` in the live folder, and `resume` may overtake a slow gateway's knowledge of moves.
+- `ZoneChanges.encode` does not count claims towards its limit, which would matter at well over 100,000.
 - `MemberChanges.advance` may report success from the old list of a gateway that is cut off.
-- The transfer of huge names may run out of heap because `NameTable.records` copies a shard before `TransferRoom` is charged.

@@ -11,3 +11,7 @@ Found by fresh seeds: 7100181, 7100306, 7100381, 7100656, 7100681, 7101056, 7101
 **A changed check.** `Blackout` sets a name aside only if its first link is held, its target is absent from an own zone, and the island awaits a first site. It then gives that order, still with no link, and demands and judges those answers too. All eight seeds take this path and pass. Other seeds run as before.
 
 **A wrong guess.** Names under a wildcard were suspected too. They answer.
+
+## What an independent check tried
+
+An independent check read the change and ran seeds 7100181 and 7100306, which give the order and pass. The old demand contradicted the runbook, and the names set aside are still demanded and judged with no link, so it holds the check to be as strict as the promise allows. The check takes the island's word that it awaits a first site, as the check of local names does.

@@ -33,3 +33,5 @@ A name with an IPv6 address is still taken early, as the earlier mend requires. 
 ## What an independent check then tried
 
 An independent check ran the script, which passed. While A failed, a new name with only AAAA was taken early, and one with only MX after half the bound. The script of the earlier mend still passed.
+
+An independent check held tickets for an awaited address on two islands through restarts, a killed leader of three, aliases, overrides, `names drop`, a full resolver and `resolver remove`. Each ended, and the inboxes that were counted had each once. It found that an outage of the whole resolver ends such a ticket after an hour and not two days. The changed script still fails on the code before the fix, and is as strict.

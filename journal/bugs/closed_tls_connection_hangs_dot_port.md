@@ -13,3 +13,7 @@ Script: `closed_tls_connection_hangs_dot_port`. It has no id. Found by the indep
 **Cost.** None.
 
 **A way not taken.** Setting the count to zero in the close. The worker subtracts from it outside the lock, so it could have gone below zero.
+
+## What an independent check tried
+
+An independent check read the connection's other loops, and ran the script with clients that close and with 3,000 that are reset. The port went on answering, and the gateway was idle. It found no fault.

@@ -22,3 +22,7 @@ Only the same file may undo what loads have done since its export. A call withou
 **Cost.** Eight bytes a load. A file that is loaded from a new path or machine each time, or over HTTP without the header, cannot take back its own edits or change the SOA's timers. Once the history no longer reaches its export, it is refused. It then needs a fresh export or `--force`.
 
 **What is left.** A copy that overwrites the loaded file is an edit of that file, as far as anything can tell. The last file of 0.5.0 or of a `zone add` has no place, so the first load after those is judged by its records alone.
+
+## What an independent check tried
+
+An independent check edited and loaded one file through three gateways, across a restart of all, and by an absolute path, a link, standard input and a new inode. Each load was taken, and copies were refused. It found that a copy made between two loads still undoes the second, if that took back an edit of the first. The fix also refuses the same path once a symbolic link in it points at another folder.

@@ -11,3 +11,7 @@ Script: `copy_undoes_edit_that_was_taken_back`. It is part of KL2. Found by the 
 **Test.** `KeptUpdatesIT.aCopyFromBetweenTwoLoadsDoesNotUndoTheSecond` failed without it. The script passes.
 
 **Cost.** An old export that touches such a record, or deletes one whose TTL has changed since, must be exported afresh.
+
+## What an independent check tried
+
+An independent check made 1,800 random loads of files and their copies in 150 zones, with additions, deletions, new addresses and new TTLs. None of the 931 that were taken undid another file's edit. On the earlier code, 318 did.

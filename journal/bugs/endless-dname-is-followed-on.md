@@ -27,3 +27,5 @@ Two that lengthen each other's names were still followed to the longest name, wi
 ## What an independent check then tried
 
 An independent check saw one request for a name under a DNAME that points below itself. Under two islands' DNAMEs that lengthen each other, one name took 123 requests before they stopped. Version 0.5.0 made one.
+
+An independent check preloaded, on real gateways, a circle of two DNAMEs that lengthens names, one that does not, a plain chain of two, and a chain that passes one twice. Five requests were sent in all, both sound chains answered, and the circle's name answered once it was mended. It found nothing.

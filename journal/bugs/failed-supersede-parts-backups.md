@@ -32,3 +32,7 @@ The independent check found two faults in it.
 - `failed_supersede_replaces_good_backup`: a routine backup just before the last call made the command fail after it had replaced a good backup with a void one. Two restores then showed 1,000,000,058 and 100,000,173. That came unaided in one of eight overlapping pairs.
 
 The second is the objection above, and needs no fault at all, so it is worse than the old bug. Making the last call before the file is replaced would only move the gap: a kill there would leave every backup void. `killed-supersede` stays open.
+
+## What an independent check tried later
+
+An independent check killed a `backup --supersede` and then the leader. The next plain backup took the ceilings back, and restores on either side gave rising serials. The fix caused two bugs. The command always failed at a gateway of 0.5.0. A plain backup just before its last call made it fail after it had replaced the earlier file with a void one, which happened in one of eight overlapping pairs.

@@ -12,3 +12,7 @@ Comparing that serial with the partial replica's would not do: the reply may hav
 **Test.** `ReusedAtReplicaTest`.
 
 **Cost.** One stored row for such a zone. If it is held whole again with no change of history, a secondary gets one whole zone in place of steps.
+
+## What an independent check tried
+
+An independent check killed the subscriber between the reply and the new copy, and in another run unsubscribed before the removal and subscribed afterwards. BIND had the subscriber's names each time.

@@ -15,3 +15,7 @@ It has no script and no id. CI found it, on 29a9965d.
 **A wrong guess.** The first 30 kills all passed without the fix, which nearly cleared this cause. The window is met far more often once Java has compiled the loop.
 
 **Elsewhere.** Nothing else in the product reads another process's files in `/proc`.
+
+## What an independent check tried
+
+An independent check read the change, and killed and started a lab's gateway eight times. It held no file after any `lab kill`, and `lab down` left no process. It found no fault, though so few kills would seldom meet the race.

@@ -11,3 +11,7 @@ Script: `narrowed_key_is_revoked_whole`. It has no id. Found by the independent 
 **Test.** Two cases of `AccessTest` failed without it. The script passes, also with `--widen`.
 
 **Cost.** None.
+
+## What an independent check tried
+
+An independent check read the comparison for the root, nested wildcards and grants that share nothing, and ran the script with and without `--widen`. It found no fault.

@@ -78,3 +78,7 @@ An independent check found no wrong answer. All 15 scripts that use both `restor
 ## The refusal's advice
 
 Every refusal advised `zone remove` and `rewind`, even for a silent primary or a wrong key. To follow that advice would remove a sound zone. It is now given only when an older serial was seen. `LeapBeforePrimaryTest.aPrimaryThatGivesNoSerialIsRefused` failed without that.
+
+## What an independent check tried later
+
+An independent check found no fault in the refusal's advice. A primary that refused the connection brought no advice to remove the zone. BIND at an older serial brought it, and following it worked.

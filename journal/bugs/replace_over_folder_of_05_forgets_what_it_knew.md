@@ -13,3 +13,7 @@ Script: `replace_over_folder_of_05_forgets_what_it_knew`. It has no id. Found by
 **Cost.** The folder's state is loaded once more.
 
 **What is left.** A folder of 0.4 is not read, which `restore` now says.
+
+## What an independent check tried
+
+An independent check moved one suffix and hid two patterns on 0.5, and then restored twice over that folder in a blackout. The hides came back, and the moved suffix was left out of `resume --all`. It found no fault.

@@ -30,3 +30,5 @@ Nothing is denied at an alias, so its echo carried no such sign (`echo-without-a
 ## What an independent check then tried
 
 An independent check ran the script with Unbound and with BIND. In both the old address stayed, and was marked stale.
+
+An independent check ran the alias with Unbound, also with mixed-case queries: a forward zone gave the stale mark, and a stub zone the new address. A probe's name in another island's zone was not denied. It found that a restart of the leader takes the mark off until the next look, as it already did for an address, and that an alias stays marked after the resolver is mended if its real servers fail the probe.

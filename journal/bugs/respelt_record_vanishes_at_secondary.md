@@ -15,3 +15,7 @@ Script: `respelt_record_vanishes_at_secondary`. It has no id. Found by the indep
 **A way not taken.** Letting the second spelling replace the first, as for PTR. The script's last update would then delete the only record, and a signed set would lose a record that its signature covers.
 
 **Format 6 changed.** The rule runs as a command is applied. The independent check showed that a log of an earlier build of 0.6 that holds such an update loses it on replay. No release has written format 6, and logs of 0.5 are applied by 0.5's own program.
+
+## What an independent check tried
+
+An independent check tried all ten types by HTTP, and HTTPS in a large transaction, a large file and at a BIND primary. Pairs were refused, and respelling in one update worked. It found that a log of an earlier build of format 6 loses a saved update that made a pair, since the rule runs as a command is applied. A primary's pair is refused only while it lasts: its serials are then taken and passed on by IXFR, from which NSD recovered by an AXFR.

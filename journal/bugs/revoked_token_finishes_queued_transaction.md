@@ -16,3 +16,7 @@ Script: `revoked_token_finishes_queued_transaction`. It has no id. Found by the 
 
 The independent check found that the fix had missed `zone add` (`revoked_token_finishes_zone_add`): a zone of 2 million names was added 8 s after its token was revoked.
 The grant is now checked again before the command that installs the zone. That script passes. No test in CI shows this case, since nothing holds an add at that point for long enough to revoke a token without a race.
+
+## What an independent check tried
+
+An independent check revoked a token under five queued large transactions, and under one of 1.5 million edits. Those not yet saved ended with 403, and the zone took a small update within 0.3 s. It found that `zone add` has the same fault: a zone was added 8 s after its token was revoked. It only read the paths of RFC 2136 and `zone load`.

@@ -21,3 +21,7 @@ Several islands may show one rollback, days apart. Only the first counts (`PeerS
 
 **Still open** (`rollback-overtakes-a-reader`). No island may show the rollback before the restore, or ever. A second rollback with no restore between also passes, if only islands that did not show the first can show it.
 A program that shares an inbox and sends no `epoch` has [the same gap as after a restore](second_reader_without_epoch_misses_answers.md). It has no protection if the inbox's first answer has expired, and another reader has started over.
+
+## What an independent check tried
+
+An independent check found no fault. It ran four readers, with and without `epoch`, two of which slept through the rollbacks. None missed an answer, and two neighbours that showed one rollback caused one 409. Eight kills and restarts of a leader, a whole island and its neighbours under updates, one of them an upgrade from 0.5.0, caused no 409, no repeat and no `rolled-back`. It did not try expired answers or shared inboxes.

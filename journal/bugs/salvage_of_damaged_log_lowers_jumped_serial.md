@@ -15,3 +15,7 @@ Script: `salvage_of_damaged_log_lowers_jumped_serial`. It has no id. Found by th
 **Tests.** `CeilingsIT.aSalvageNeedsALeapIfTheLostPartOfTheLogRaisedACeiling`, and `FoundingIT.aSalvageOfADamagedLogThatRaisedNoCeilingNeedsNoLeap`, which replaces the first fix's test.
 
 **Cost.** One small synced write at each roll call. A leap that is too small shows older serials, and any leap makes earlier backups void.
+
+## What an independent check tried
+
+An independent check ran both scripts, which pass, and fail on the earlier code. It also salvaged a damaged log of 0.5, which was refused without `--leap` and served with it. It found that `restore --replace` still reads a damaged log in silence, and so loses a hide, or shows an older serial from a void backup (`replace_over_damaged_log_is_silent`).

@@ -18,3 +18,7 @@ Script: `second_rollback_stops_a_link`. It has no id. The independent check of t
 **Cost.** Seven bytes in each acknowledgement, from a rollback until the restore. Two copies of one island that run at once, and both hear a neighbour, take the link from each other in turn. Both raise `rolled-back`.
 
 **What is left.** A neighbour that runs 0.5, or had no acknowledgement between the two rollbacks, cannot say. The island then raises `old-epoch`, and needs the restore that both alarms ask for.
+
+## What an independent check tried
+
+An independent check found no fault. It took an island back to one copy three times, beside one neighbour of this version and one of 0.5.0. The first link came back each time. The second stopped under `old-epoch` at the second return, as this entry says, and a backup and restore mended it. A copy from before that restore did not take the link. A restored island, a neighbour that restarted between the returns, and both ends going back also worked. It did not try long delays, relays or two copies that run at once.

@@ -13,3 +13,7 @@ Script: `second_secondaries_table_drops_first`. It has no id. Found by the indep
 **Cost.** A config with such a repeat must be mended before the upgrade.
 
 **A way not taken.** Joining the tables. They may name different keys, and a secondary has one.
+
+## What an independent check tried
+
+An independent check wrote one address and one zone in several spellings, and each repeat was refused. Another port or a zone below was taken. A gateway that was formed with a repeat no longer starts, as the cost says, but the changelog's steps for upgrading do not mention it.

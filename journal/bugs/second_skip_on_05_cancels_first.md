@@ -11,3 +11,7 @@ Script: `second_skip_on_05_cancels_first`. It has no id. Found by the independen
 **Test.** `UpgradeFrom05IT.aSkipThatWouldCostLaterUpdatesIsRefusedAndASalvageKeepsThem`.
 
 **What is left.** A salvage of such a folder cannot pass two entries that both hang or end the process, since the last 0.5 replays it. They must be skipped by starting the gateways, which loses later changes.
+
+## What an independent check tried
+
+An independent check gave a second order for a later entry and for an earlier one, and both were refused. An order was taken after `--cancel`, and after the first had been carried out. It found no fault.
