@@ -11,3 +11,7 @@ Found by a run of the unit tests, once, on Temurin 25.0.3.
 **Test.** None shows the crash, which we cannot cause at will.
 
 **Cost.** Adjacent byte stores are no longer joined. That was not measured.
+
+## What an independent check tried
+
+An independent check saw the flag on a running gateway, and no compiler crash in its runs. It did not try to cause one. The simulation's benchmark harness starts Java without the flag.

@@ -17,3 +17,7 @@ Found by the independent check of rights and limits. It has no K id. The scripts
 **Cost.** At 256 MiB, a text sent over HTTP must have its SOA within about the first 150,000 records. Speed was not measured.
 
 **Tests.** In `SmallMachineIT`: `aZoneWithAMillionRecordsAtOneNameIsAdded`, `aLoadOfAMillionRecordsAtOneNameIsRefused` and `aMillionRecordsBeforeTheSoaAreRefused`.
+
+## What an independent check tried
+
+An independent check added, exported, backed up and removed a name of a million records at 256 MiB, and a change of it got 413. Four such additions at once ended the gateway, as did three such loads, and eight texts with 140,000 records before the SOA (`uploads_at_once_kill_small_gateway`).

@@ -35,3 +35,5 @@ That is worse than the denial of names which the island has never served. The bo
 ## What an independent check then tried
 
 An independent check had seven first copies fail. Their names missed on three islands, also after a kill, until the copy or `primary remove`, and zones below them stayed served. A neighbour on 0.5.0 also missed a catalog's broken member. It found that names which the zone above answers by a wildcard or a DNAME, or gains later, miss too (`failed_first_copy_takes_wildcard_names`), as does the delegation's DS at an island that holds the zone above name by name.
+
+An independent check had 10,000 first copies fail at islands of one and of three gateways of 256 MiB. Their names missed on both islands, also after kills. At the island of three, on four shared cores, only 6 of 20 sampled copies had come after 160 s, against all in 40 s with the old bound. Meanwhile updates took up to 0.5 s, and a gateway took 14 s to return, against 3.5 s.

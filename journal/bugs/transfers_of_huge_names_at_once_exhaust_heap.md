@@ -16,3 +16,7 @@ First seen in one run of three of `names_at_the_room_of_a_small_heap`. It has no
 **Cost.** An IXFR is charged for a step's script as well as its records. So fewer IXFRs of very long records run at once: 4 or 5 of 12 in one run, against 6 to 9. The rest are refused and notified. Speed was not measured.
 
 **Tests.** `WholeZoneReadingTest.largeNamesComeInSmallBatches` and `SmallMachineTransfersIT`. Without the fix, its test of IXFR failed in two runs of three.
+
+## What an independent check tried
+
+An independent check compared AXFRs, exports, IXFRs, a replica's copy and a restored backup with a model, on gateways of 256 MiB, with names on both sides of a batch's size and with updates during the AXFRs. All agreed, and twelve AXFRs at once of a name of a million records were whole. Six exports at once of that name ended the gateway (`exports_of_huge_name_at_once_kill_gateway`).

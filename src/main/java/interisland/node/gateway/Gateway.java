@@ -187,7 +187,7 @@ public final class Gateway {
                           new CeilingWatch(
                                   island.ceilings(),
                                   identity.self().name(),
-                                  new RoundFile(environment.disk().root())::note)
+                                  new RoundFile(environment.disk())::note)
                               .start();
                         }));
   }

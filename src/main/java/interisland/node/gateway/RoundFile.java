@@ -1,6 +1,6 @@
 package interisland.node.gateway;
 
-import interisland.base.store.SmallFile;
+import interisland.base.store.Disk;
 import interisland.origin.serial.Descent;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The last roll call that a gateway has seen, kept outside its log. Ceilings are raised only by a
- * roll call that every gateway answers, so this tells whether a damaged log has lost a raise.
+ * The last roll call that a gateway has seen, kept outside its log. It tells whether a damaged log
+ * may have lost the raising of a ceiling.
  */
 public final class RoundFile {
   private record Round(long epoch, long number) {
@@ -24,11 +24,13 @@ public final class RoundFile {
     }
   }
 
+  private final Disk disk;
   private final Path file;
   private Optional<Round> saved;
 
-  public RoundFile(Path folder) {
-    file = folder.resolve("roll-call");
+  public RoundFile(Disk disk) {
+    this.disk = disk;
+    file = disk.root().resolve("roll-call");
     saved = read(file);
   }
 
@@ -36,8 +38,9 @@ public final class RoundFile {
   void note(long epoch, long number) {
     Round round = new Round(epoch, number);
     if (saved.map(round::follows).orElse(true)) {
-      SmallFile.replace(
-          file, ByteBuffer.allocate(2 * Long.BYTES).putLong(epoch).putLong(number).array());
+      disk.overwrite(
+          file, 0, ByteBuffer.allocate(2 * Long.BYTES).putLong(epoch).putLong(number).array());
+      disk.sync(disk.root());
       saved = Optional.of(round);
     }
   }

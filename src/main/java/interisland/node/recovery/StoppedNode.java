@@ -177,7 +177,7 @@ public final class StoppedNode implements AutoCloseable {
   /** Whether the lost part of a damaged log may have raised a ceiling. 0.5 kept no note of that. */
   public boolean mayLackCeilings(Restoration.Salvaged salvaged) {
     Descent held = Objects.requireNonNullElse(salvaged.descent(), Descent.UNKNOWN);
-    return salvaged.logDamaged() && !new RoundFile(disk.root()).isReachedBy(held);
+    return salvaged.logDamaged() && !new RoundFile(disk).isReachedBy(held);
   }
 
   /** Makes this node the only member of a new cluster. */

@@ -83,7 +83,8 @@ public final class CeilingWatch {
 
   private void answer(IslandSerials island) {
     try {
-      seen.note(state.epoch(), island.round);
+      // A restored island's ceilings can also rise with no roll call, on another island's word.
+      seen.note(state.epoch(), island.restoredAt == null ? island.round : Long.MAX_VALUE);
     } catch (UncheckedIOException _) {
       // The roll call waits for this gateway, and the next look tries again.
       return;

@@ -29,6 +29,9 @@ final class SalvageCommand implements Callable<Integer> {
   static final String WHICH_SURVIVOR =
       "Of several gateways, salvage from the one that shows the highest epoch, then the highest term, then the highest position. Another may lack saved updates.";
 
+  /** The first election begins the next. */
+  private static final long FOUNDING_TERM = 1;
+
   @Parameters(paramLabel = "CONFIG", description = "The survivor's.")
   private Path file = Path.of("");
 
@@ -92,6 +95,10 @@ final class SalvageCommand implements Callable<Integer> {
       if (!accepted) {
         output.result(result, () -> risk);
         output.note(WHICH_SURVIVOR);
+        if (StoppedNode.lastTerm(salvaged) == FOUNDING_TERM && !salvaged.logDamaged()) {
+          output.note(
+              "This folder has never run since it was formed, restored or salvaged. If another gateway has run since then, take that one, whatever its epoch.");
+        }
         output.note(
             "Nothing was changed. If the other members cannot come back, give --accept-loss.");
         return Main.FAILED;

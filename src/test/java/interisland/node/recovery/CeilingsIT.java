@@ -210,6 +210,26 @@ class CeilingsIT {
     }
   }
 
+  @Test
+  void soItDoesAtARestoredIslandWhoseSerialsMayLeapUnasked() throws Exception {
+    try (Drill drill = Drill.alone("salvaged-after-restore", 1)) {
+      Path backup = drill.file("earth.backup");
+      Path config = drill.config("earth-1");
+      drill.lab().command("backup", backup).ok();
+      drill.kill("earth-1");
+      Shell.interisland("restore", backup, config, "--replace").ok();
+      assertThat(Shell.interisland("salvage", config).err()).contains("has never run");
+      drill.lab().restart("earth-1");
+      drill.lab().resume("earth");
+      drill.kill("earth-1");
+      assertThat(Shell.interisland("salvage", config).err()).doesNotContain("has never run");
+      Files.delete(drill.data("earth-1").resolve("log/CURRENT"));
+
+      assertThat(Shell.interisland("salvage", config, "--accept-loss").err())
+          .contains("cannot be trusted");
+    }
+  }
+
   private static Path farm(Drill drill, long serial) throws IOException {
     return Files.writeString(
         drill.file("farm.zone"),
