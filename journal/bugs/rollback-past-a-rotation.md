@@ -19,3 +19,7 @@ Script: `rollback_past_neighbours_rotation_is_never_noticed`. It has no id. Foun
 **Cost.** One row, table 25 of the directory. Each new life exchanges all statements with each neighbour, as a `--local` order does. A key that stays wrong causes eight in the first 100 days. Nothing changes on the wire.
 
 **What is left.** A direct neighbour that has also retired its old key cannot be heard at all, as after a restore. That raises `bad-bundles`, and needs `party add --replace-keys --local`. The wait is one for the island, so a fruitless new life delays the next by up to 32 days, under `unknown-key`.
+
+## What an independent check tried
+
+An independent check rolled back three gateways together, a site past its headquarters' rotation and past another site's, a headquarters past two sites' rotations, an island past a 0.5.0 neighbour's rotation, and an island behind a relay past two rotations and a retirement. Each learnt the key unaided and raised `rolled-back`; with no update since the copy, the next one came after about 30 s. Seven ordinary rotations with early retirement raised no `unknown-key`, six of them over a link that damaged 684 datagrams and replayed others late. Healing two small islands took about 3.6 kB more on the link. An island that goes back past its own rotation stays cut off under `bad-bundles`, as the manual says of a restore. The check found an older fault that the fix leaves: an island that goes back past a plan or a briefing, and past no key, begins no life and takes no later statement.

@@ -6,4 +6,6 @@
 
 **Cause.** A neighbour sends its log from what the island once confirmed, and that never falls. Only a restore, or a packet that does not open, begins a new life.
 
-**A fix is left to try.** Begin a new life when `rolled-back` is raised, or when a neighbour's batch begins past a gap.
+`checks/known/site_that_goes_back_never_finds_a_new_site.py` shows the same at a fleet's site, which goes back past a briefing. The new site's names stay pending.
+
+**A fix is left to try.** Begin a new life when a neighbour's batch begins past a gap that nothing fills. Doing so only under `rolled-back` would miss both scripts.
