@@ -15,3 +15,7 @@
 **Cost.** While over 100 names are outstanding at an origin, a drop leaves the apexes of its signed zones, and counts them as dropped. They go at the next drop, or when idle.
 
 **What is left.** The keys for an alias's target in another zone can still go in that race. They are fetched again a round trip later.
+
+## What an independent check tried
+
+An independent check raced drops and misses 15 times in a signed zone below a signed parent, in both orders, with 150 names outstanding, in outages and once across a restart. Every answer validated, and a last drop left no name.

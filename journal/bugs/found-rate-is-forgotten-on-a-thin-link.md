@@ -15,3 +15,9 @@
 **What is left.** The other two seeds are slow, and not stuck. Given more time, 7101657 passed within 2 s and 7100999 after 133 s. In 7101657 the rate was forgotten five times as `HopSender` prepared to send, which it does when it lowers the size of its datagrams or takes another way. That was not traced further, and 7100999 not at all.
 
 **A wrong guess.** The bytes that never came were not probes of a larger size.
+
+## What an independent check tried
+
+An independent check gave links their rate back after a slow spell, before and after the fix. With no loss afterwards, both real runs were at the plan's rate within 100 minutes, and simulated ones took as long as before. With contacts of about a minute that then lose 25 to 30%, the return can be slower. In 2 of 21 simulated cases the rate had not returned after 12 hours, where it took 80 and 170 minutes before; 3 more failed to return with or without the fix. Two real runs of such a link used 69% and 71% of the plan's rate, against 77% and 80% before, and a third used 92% either way. A real link with 10% loss was still at 84% of the plan's rate after two hours, and at all of it after 80 minutes before the fix, in one run each. Timed fades were not tried. No existing test was altered.
+
+The mend stays, though it slows some returns. With contacts of a minute that go on losing a quarter of their packets, 2 of 21 simulated links were not back at the plan's rate in 12 hours, against 80 and 170 minutes before. A real one used 70% of the plan, against 78%. The old bug cost over half of a link. `isFailingSoFar` may compare with an outdated `usual`. No test shows this.

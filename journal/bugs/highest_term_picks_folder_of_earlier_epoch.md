@@ -16,3 +16,7 @@ Script: `highest_term_picks_folder_of_earlier_epoch`. It has no id. Found by the
 
 The independent check then showed the opposite fault (`highest_epoch_picks_abandoned_salvage`). A folder was salvaged but never started, as the majority came back. It had the highest epoch, and taking it lost 20 saved updates.
 The preview now says when a folder has never run, and to pass it over. `CeilingsIT.soItDoesAtARestoredIslandWhoseSerialsMayLeapUnasked` checks that. If both sides did run, no number can rank them, and the operator must know which one hosts used.
+
+## What an independent check tried
+
+An independent check reran the script, which passes. It found that a folder that was salvaged but never started, since the majority came back, now ranks first, and that taking it lost 20 of 20 saved updates.

@@ -11,3 +11,7 @@ Script: `replace_over_damaged_log_is_silent`. It has no id. Found by the indepen
 **Still open.** That is a warning, and no fix of the loss. What lay past the damage is gone as if the folder were lost, which is `void-backup-with-no-folder` and `hide-that-never-left`. We guessed that a refusal would cost every sound backup its room for serials. [That was wrong](replace_over_damaged_log_takes_void_backup.md). It would not bring a `hide` back.
 
 **Test.** `CeilingsIT.aRestoreSaysThatAFolderWithADamagedLogCountsOnlyInPart` failed without the change.
+
+## What an independent check tried
+
+An independent check saw the note, and still got an older serial from a void backup. The folder's checkpoint and its note of roll calls both showed that the backup was void, so a refusal need not cost a sound backup anything.

@@ -20,3 +20,5 @@ The grant is now checked again before the command that installs the zone. That s
 ## What an independent check tried
 
 An independent check revoked a token under five queued large transactions, and under one of 1.5 million edits. Those not yet saved ended with 403, and the zone took a small update within 0.3 s. It found that `zone add` has the same fault: a zone was added 8 s after its token was revoked. It only read the paths of RFC 2136 and `zone load`.
+
+An independent check revoked and narrowed a token during the add of 700,000 names. Both calls got 403, the revoked one left no zone after a restart, and later adds of both zones worked. An unrelated edit of the secrets did not end an add.

@@ -21,3 +21,5 @@ Script: `salvage_of_damaged_log_lowers_jumped_serial`. It has no id. Found by th
 An independent check ran both scripts, which pass, and fail on the earlier code. It also salvaged a damaged log of 0.5, which was refused without `--leap` and served with it. It found that `restore --replace` still reads a damaged log in silence, and so loses a hide, or shows an older serial from a void backup (`replace_over_damaged_log_is_silent`).
 
 A second check found that the narrower fix had missed a case (`salvage_forgets_leap_without_roll_call`). A rebuilt island leaps on a neighbour's word, which raises its ceiling with no roll call. So an island that was ever restored or rebuilt notes the greatest round, and any damaged log of it needs `--leap`. `CeilingsIT.soItDoesAtARestoredIslandWhoseSerialsMayLeapUnasked` failed without that.
+
+An independent check tried the note of roll calls with flipped bits, a truncated, zeroed and deleted log, a full disk, a power cut, a refilled member, a restore, a folder of 0.5 and the switch, and it held. It did not try a newly added member. It found that a leap on a neighbour's word raises a ceiling with no roll call, so a salvage then shows an older serial, and that a zeroed or missing note is trusted. It judged the new tests as strict as the old for raises by a roll call, and less strict for other raises.

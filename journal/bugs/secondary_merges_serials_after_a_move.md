@@ -11,3 +11,7 @@ Script: `secondary_merges_serials_after_a_move`. It has no id. Found by the inde
 **Test.** `ReusedAtReplicaTest.aNewOriginsFirstSerialIsReusedOnlyIfItsRecordsDiffer`.
 
 **Cost.** None. The rule for an island's own zones is unchanged, so a secondary of the new origin itself may still get the whole zone once.
+
+## What an independent check tried
+
+An independent check moved a zone at the same serial with one TTL changed, and with one SOA timer changed. The subscriber withheld it, and later sent the whole zone. An unchanged zone, and one with an owner in another case, gave every step.
