@@ -8,7 +8,6 @@ Cause: since 56be4cd3 the confirmation subscribes Mars to the apex. Mars, being 
 are served before that FORGET (Turn.LAST), so ReplyWriter.sendKeys finds a watch on the apex and leaves it out. The code before passes.
 --control lets Earth hear the FORGET before the outage. Run from a checkout's root with /usr/bin/python3."""
 import glob
-import os
 
 from rig import *
 import lab as L
