@@ -136,6 +136,31 @@ Seeds 7100000 to 7101999 ran on 5deb7f73, in blocks of 400. The block from 71012
 
 Five seeds of `simulated_federations_fail` had been reshuffled, and no longer showed their failures. One has a successor above. Seed 7100999 was added. These four are gone from it: 5106719, 5105700, 5101860 and 5115442. The third is KW1, which is mended and has a test. The others' kinds have none, and are not known to be mended. An independent check confirmed that the five pass, and that the script is weaker for it.
 
+## The mends after 29a9965d
+
+[A race in the lab](bugs/lab-kill-returns-early.md) failed CI on 29a9965d. Three independent checks of that commit took a record, the clients, and the operator's tools. They found 14 new bugs, and each has a mend.
+The record had 15 runs of `rich`, with restores, rollbacks and moves, and seven with the upgrade from 0.5.0. It judged 1.3 million answers, 52,941 saved updates and 129,217 tickets, and no times. Nothing was lost beyond what restores and rollbacks allow. Three older serials were put down to a source that went back too, by their timing alone.
+
+Eight more checks each tried a group of mends, and each found a fault that a mend had caused or missed. Two mends were undone: [a killed supersede](bugs/failed-supersede-parts-backups.md) and [a deleted private wildcard](bugs/private_names_cross_link_after_wildcard_is_deleted.md).
+The last mends of salvage, in 662449c4, were only read by an independent check. Its scripts pass on them.
+
+| check | change | an independent check found it |
+|---|---|---|
+| the simulation's `Blackout` | After eight seeds failed, it excuses a fetched alias to an absent own name until it gives `--no-wait`, and then demands the answer. | not loosened improperly; it trusts the product's own flag |
+| `simulated_federations_fail` | Seed 7100181 passes by that change, and is gone. Seed 7200349 is new. | not read |
+| `brief_address_failure_ends_ticket` | It waits until Mars has Earth's list of zones. | as strict |
+| three cases of `OutsideTest` | Two expected the bug, and one mock forwards more. | as strict |
+| `FollowedMoveTest` | The expected failure moved from 1,000 zones to 10,000, with the bound. | as strict |
+| five new scripts of `salvage` and `skip` | They follow the advice or the refusal that the product now prints. | as strict |
+| `FoundingIT`, the salvage of a damaged log | It no longer expects every damaged log to need `--leap`. | less strict, as it missed a leap with no roll call; that has a test now |
+
+| run | commit | result |
+|---|---|---|
+| the 338 scripts of the six lists, on two busy cores each | 8f3bc0a7 | 327 pass. Six have copies in `checks/mended`, and two could not set themselves up. Two failed by a mend of salvage that was too wide, and pass since it was narrowed. `restarts_let_old_snapshot_outvote_saved_update` lost nothing, but a gateway still refused after 60 s. That was not traced, and three more runs passed. |
+| `bin/test` in a fresh clone, on two cores | a2cea502 | It passed, in 118 minutes. |
+
+The worst day was not timed again, so the cost of turning off `MergeStores` is not known.
+
 ## Leads that nobody has tried
 
 - A host that asks for the name `*.fleet.` may make its site watch every site (`Registry.watchSites`).
