@@ -156,8 +156,24 @@ The last mends of salvage, in 662449c4, were only read by an independent check. 
 
 | run | commit | result |
 |---|---|---|
-| the 338 scripts of the six lists, on two busy cores each | 8f3bc0a7 | 327 pass. Six have copies in `checks/mended`, and two could not set themselves up. Two failed by a mend of salvage that was too wide, and pass since it was narrowed. `restarts_let_old_snapshot_outvote_saved_update` lost nothing, but a gateway still refused after 60 s. That was not traced, and three more runs passed. |
+| the 338 scripts of the six lists, on two busy cores each | 8f3bc0a7 | 327 pass. Six have copies in `checks/mended`, and two could not set themselves up, of which one passed later. Two failed by a mend of salvage that was too wide, and pass since it was narrowed. `restarts_let_old_snapshot_outvote_saved_update` lost nothing, but a gateway still refused after 60 s. That was not traced, and three more runs passed. |
+| seeds 7200000 to 7200999 | 662449c4 | [One failed](bugs/names-of-both-branches.md). |
 | `bin/test` in a fresh clone, on two cores | a2cea502 | It passed, in 118 minutes. |
+
+### The last record
+
+An independent check ran each plan once on 662449c4, after the last change to the product. Three ran side by side, on eight cores each.
+
+| plan | answers | saved updates | tickets | faults and orders | rules broken |
+|---|---|---|---|---|---|
+| `all` | 230,744 | 6,414 | 7,839 | 70 | 0 |
+| `restore` | 152,602 | 6,853 | 13,366 | 25 | 0 |
+| `machines` | 230,818 | 5,482 | 4,047 | 24 | 0 |
+| `size` | 7,855,781 | 57,668 | 19,300 | 131 | 0 |
+| `rich` | 149,885 | 2,309 | 4,654 | 127 | 0 |
+| `timed` | 1,516,500 | 8,306 | 7,994 | 6 | 1 |
+
+Only `timed` judges times. It had seven refusals with no fault, which looks like KC13 and was not traced. Its warm-up had 5,926 more, and 9% of local lookups late. `size` had 1,737 such refusals, and 79% late in its worst 10 s.
 
 The worst day was not timed again, so the cost of turning off `MergeStores` is not known.
 
