@@ -99,11 +99,11 @@ public record Restoration(
     return salvage(island, disk, curves, null);
   }
 
-  /** Goes on from what an earlier program made of the log, if that stopped at a switch. */
+  /** Goes on from what an earlier program made of the log, if that switched to this format. */
   public static Salvaged salvage(
       String island, Disk disk, Curves curves, @Nullable Salvaged earlier) {
     if (earlier != null
-        && Checkpoint.read(earlier.checkpoint()).format() < ReplicatedMachine.NEWEST_FORMAT) {
+        && Checkpoint.read(earlier.checkpoint()).format() != ReplicatedMachine.NEWEST_FORMAT) {
       return earlier;
     }
     Salvager salvager = new Salvager(island, disk, curves);

@@ -70,6 +70,8 @@ final class Commands {
           LabCommand.class,
           CommandLine.HelpCommand.class,
           ConvertCommand.class,
+          OpenBackupCommand.class,
+          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 

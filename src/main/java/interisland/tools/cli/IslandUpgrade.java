@@ -1,11 +1,12 @@
 package interisland.tools.cli;
 
-import static interisland.cluster.log.ReplicatedMachine.NEWEST_FORMAT;
+import static interisland.serve.http.StatusRoutes.AWAITS_FORMAT;
+import static interisland.serve.http.StatusRoutes.PACKAGE_FORMAT;
+import static interisland.serve.http.StatusRoutes.RUNS_FORMAT;
 
 import interisland.base.health.Refusal;
 import interisland.node.convert.LastRelease;
 import interisland.node.recovery.RecoveryRoutes;
-import interisland.serve.http.StatusRoutes;
 import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import java.io.IOException;
@@ -24,8 +25,8 @@ final class IslandUpgrade {
   /** For a gateway to start, or for an election. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** For the rest of the named gateways, once one answers. They normally switch together. */
-  private static final Duration STRAGGLERS = Duration.ofSeconds(10);
+  /** For the rest of the named gateways, once one answers. They switch in turn. */
+  private static final Duration STRAGGLERS = Duration.ofSeconds(20);
 
   private final ApiClient client;
   private final Consumer<String> notes;
@@ -38,7 +39,7 @@ final class IslandUpgrade {
   /** Returns once the island answers on this version, and says whether there was anything to do. */
   boolean carryOut() throws IOException, InterruptedException {
     Set<String> headers = awaitHeaders();
-    if (headers.contains(StatusRoutes.AWAITS_FORMAT)) {
+    if (headers.contains(AWAITS_FORMAT) || headers.contains(RUNS_FORMAT)) {
       awaitUnorderedSwitch();
       return true;
     }
@@ -46,7 +47,7 @@ final class IslandUpgrade {
       notes.accept("Converting each gateway's state on trial, at " + client.servers().getFirst());
     }
     if (!order()) {
-      if (client.get("/v1/status").body().path("cluster").path("format").asInt() < NEWEST_FORMAT) {
+      if (client.get("/v1/status").body().path("cluster").path("format").asInt() < PACKAGE_FORMAT) {
         throw lacksPackage();
       }
       return false;
@@ -60,7 +61,7 @@ final class IslandUpgrade {
   private Set<String> awaitHeaders() throws InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (boolean first = true; System.nanoTime() - deadline < 0; first = false) {
-      Optional<Set<String>> headers = client.probe(StatusRoutes.AWAITS_FORMAT, LastRelease.HEADER);
+      Optional<Set<String>> headers = client.probe(AWAITS_FORMAT, RUNS_FORMAT, LastRelease.HEADER);
       if (headers.isPresent()) {
         return headers.get();
       }
@@ -108,7 +109,7 @@ final class IslandUpgrade {
   private void awaitSwitch() throws IOException, InterruptedException {
     long converting = System.nanoTime();
     long noted = converting;
-    while (switched().isEmpty()) {
+    while (client.each().stream().noneMatch(node -> node.isReadyWithout(LastRelease.HEADER))) {
       long now = System.nanoTime();
       if (client.each().stream().anyMatch(node -> node.sendsHeader(LastRelease.HEADER))) {
         converting = now;
@@ -122,21 +123,32 @@ final class IslandUpgrade {
       }
       Thread.sleep(PAUSE);
     }
-    awaitStragglers();
+    if (!switchesWithin(PATIENCE)) {
+      notes.accept(
+          "The island has left 0.4, and runs the last 0.6 until every member runs with this package");
+    }
   }
 
   private void awaitUnorderedSwitch() throws InterruptedException {
-    notes.accept("An island of 0.5 switches by itself once all its gateways have this package");
-    long deadline = System.nanoTime() + PATIENCE.multipliedBy(2).toNanos();
+    notes.accept(
+        "An island of 0.5 or 0.6 switches by itself once all its gateways have this package");
+    if (!switchesWithin(PATIENCE.multipliedBy(2))) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the island has not switched yet. Every member must run with this package, and have room on its disk");
+    }
+  }
+
+  private boolean switchesWithin(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
     while (switched().isEmpty()) {
       if (System.nanoTime() - deadline > 0) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "the island has not switched yet. Every member must run with this package, and have room on its disk");
+        return false;
       }
       Thread.sleep(PAUSE);
     }
     awaitStragglers();
+    return true;
   }
 
   private void awaitStragglers() throws InterruptedException {
@@ -148,7 +160,7 @@ final class IslandUpgrade {
 
   private List<ApiClient> switched() {
     return client.each().stream()
-        .filter(node -> node.isReadyWithout(LastRelease.HEADER, StatusRoutes.AWAITS_FORMAT))
+        .filter(node -> node.isReadyWithout(LastRelease.HEADER, AWAITS_FORMAT, RUNS_FORMAT))
         .toList();
   }
 }

@@ -458,6 +458,22 @@ class RestorationTest {
   }
 
   @Test
+  void allThatASalvageReadReachesALaterProgram() {
+    var known =
+        new Recollection(
+            List.of(ZonePattern.of("*.crew.earth.")),
+            new TreeMap<>(Map.of(Name.of("moved.earth."), 3L)),
+            new TreeMap<>(Map.of(EARTH, -7)),
+            new Roster(List.of("earth", "mars"), List.of(Name.of("mars.")), 0));
+    var descent = new Descent(new TreeMap<>(Map.of(5L, 1L, 1_800_000_000_000L, 2L)));
+    var read =
+        new Restoration.Salvaged(
+            folder, 1, 2, 3, DATED.serials(), List.of(2L), true, List.of(EARTH), descent, known);
+
+    assertThat(Cbor.decode(Cbor.encode(read), Restoration.Salvaged.class)).isEqualTo(read);
+  }
+
+  @Test
   void whatTheLast05ReadFromAFolderHasNoRound() {
     record Earlier(
         Path checkpoint,

@@ -11,15 +11,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeCommandTest {
   private static final int SILENT_CALLS = 12;
   private static final int CALLS_BEFORE_SWITCH = 18;
 
-  @Test
-  void aGatewayThatRestartsForItsSwitchIsAwaited(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {StatusRoutes.AWAITS_FORMAT, StatusRoutes.RUNS_FORMAT})
+  void aGatewayThatRestartsForItsSwitchIsAwaited(String header, @TempDir Path folder)
+      throws IOException {
     var calls = new AtomicInteger();
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -30,7 +33,7 @@ class UpgradeCommandTest {
           if (number > SILENT_CALLS) {
             boolean switched = number > CALLS_BEFORE_SWITCH;
             if (!switched) {
-              call.getResponseHeaders().add(StatusRoutes.AWAITS_FORMAT, "6");
+              call.getResponseHeaders().add(header, "6");
             }
             byte[] body =
                 "{\"island\": \"earth\", \"switched\": true, \"cluster\": {\"format\": %d}}"
