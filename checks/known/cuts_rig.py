@@ -1,13 +1,11 @@
 """known_rig, and a way to run islands at 0.5.0. With --old, all run at 0.5.0."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "RELEASED" not in os.environ:
-    os.environ["RELEASED"] = [
-        subprocess.check_output(["bin/release", each], text=True).strip()
-        for each in ("185f5fcb", "last-0.5")
-    ][0]
+    os.environ["RELEASED"] = release("185f5fcb")
 from known_rig import *
 import fleet_rig
 import known_rig
@@ -22,7 +20,7 @@ def upgrade(name):
     use(False)
     run(name)
     assert wait(
-        lambda: get(name, "/v1/status")["version"].startswith("0.6")
+        lambda: get(name, "/v1/status")["version"].startswith("0.7")
         and "left_out" in get(name, "/v1/admin/resume"),
         90,
     )

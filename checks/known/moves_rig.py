@@ -1,11 +1,12 @@
 """fleet_rig, with moves, planned blackouts, rebuilding, and islands at 0.5.0. With --old, all run at 0.5.0."""
 import glob
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "RELEASED" not in os.environ:
-    os.environ["RELEASED"] = subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip()
+    os.environ["RELEASED"] = release("185f5fcb")
 from fleet_rig import *
 import fleet_rig
 

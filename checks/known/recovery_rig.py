@@ -6,11 +6,11 @@ import os
 import subprocess
 import time  # noqa: F401
 import lab
+from releases_rig import prepare_hand_overs
 from lab import contact, errors, http, island, stamps, values, write_zone  # noqa: F401
 
 if "FAULT_FOLDER" not in os.environ and lab.PRODUCT.exists():
-    # This builds the last 0.4 if that is needed, while there is still a network.
-    subprocess.run([lab.PRODUCT, "last-0.4", "--version"], capture_output=True)
+    prepare_hand_overs(lab.PRODUCT)
 import rig  # noqa: F401
 from rig import D, verdict, wait  # noqa: F401
 import dns.flags

@@ -1,18 +1,12 @@
 """core_rig's island, with a program of its own for each gateway, and a load that checks what it gets."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "RELEASED" not in os.environ:
-    folders = [
-        subprocess.check_output(["bin/release", each], text=True).strip()
-        for each in ("185f5fcb", "69e18bea0f06f12c5975f91b90828d63a34063fb", "last-0.4", "last-0.5")
-    ]
-    os.environ["RELEASED"], os.environ["LAST_0_4"] = folders[:2]
-    for folder in folders:
-        subprocess.run(
-            [folder + "/bin/interisland", "--version"], stdout=subprocess.DEVNULL, check=True
-        )
+    os.environ["RELEASED"] = release("185f5fcb")
+    os.environ["LAST_0_4"] = release("69e18bea0f06f12c5975f91b90828d63a34063fb")
 import rig
 import core_rig
 from core_rig import *
@@ -59,13 +53,10 @@ class Mixed(Island):
 
     def switched(self, *numbers, seconds=90):
         return wait(
-            lambda: all(str(self.version(i)).startswith("0.6") for i in numbers)
+            lambda: all(str(self.version(i)).startswith("0.7") for i in numbers)
             and self.well(*numbers, seconds=1),
             seconds,
         )
-
-    def has_six(self, i):
-        return any(self.data(i).glob("checkpoints/*/format-6"))
 
     def show(self):
         say(

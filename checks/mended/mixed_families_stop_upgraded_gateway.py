@@ -7,12 +7,11 @@ Cause: GatewayConfig.requireReach also applies at a start, before the last 0.5 t
 --control restarts it with 0.5.0.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import os
-import subprocess
+
+from releases_rig import release
 
 if "RELEASED" not in os.environ:
-    os.environ["RELEASED"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
+    os.environ["RELEASED"] = release("185f5fcb") + "/bin/interisland"
 import rig
 from rig import *
 

@@ -1,12 +1,11 @@
 """fleet_rig, in which each island runs 0.5.0 or this checkout. With --old, all run 0.5.0 for good."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "RELEASED" not in os.environ:
-    os.environ["RELEASED"] = subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip()
-    for command in ([os.environ["RELEASED"] + "/bin/interisland"], ["bin/interisland", "last-0.5"]):
-        subprocess.run([*command, "--version"], stdout=subprocess.DEVNULL, check=True)
+    os.environ["RELEASED"] = release("185f5fcb")
 import fleet_rig
 from fleet_rig import *
 
@@ -26,7 +25,7 @@ def run(*names):
     for name in names:
         NODES[name] = bg(f"{program(name)} node {name}/{name}-1.toml --form", f"{name}.log")
     for name in names:
-        version = "0.5" if program(name) == OLD else "0.6"
+        version = "0.5" if program(name) == OLD else "0.7"
         assert wait(
             lambda: get(name, "/v1/status")["version"] >= version
             and "14" not in look(name, "up.invalid.").codes,

@@ -1,15 +1,11 @@
 """link_rig, in which each party is formed by 0.5.0, and then runs that or this checkout. With --old, all run 0.5.0 for good."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "EARLIER" not in os.environ:
-    os.environ["EARLIER"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
-    subprocess.run(
-        ["bin/interisland", "last-0.5", "--version"], stdout=subprocess.DEVNULL, check=True
-    )
+    os.environ["EARLIER"] = release("185f5fcb") + "/bin/interisland"
 import link_rig
 import rig
 from link_rig import *
@@ -29,7 +25,7 @@ def launch(*pairs):
                 f"{party.program} node {party.config(ip)}", f"{party.name}-{ip}.log"
             )
     for party, _ in pairs:
-        least = "0.5" if party.program == OLD else "0.6"
+        least = "0.5" if party.program == OLD else "0.7"
         assert wait(
             lambda: all(party.status(ip)["version"] >= least for ip in party.ips) and party.is_up(),
             150,

@@ -8,13 +8,12 @@ Cause: The depot's probes try each gateway in turn, so `OwnFault.heardByFollower
 `UdpConvergenceLayer.unlisted` stays at the old leader. It goes on hearing the ship, but its `Hearsay.Note` has no address and it sends nothing.
 Run from the root of a git checkout. Exits 1 while the fault is there. `--control` cuts the depot's link in both directions."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "EARLIER" not in os.environ:
-    os.environ["EARLIER"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
+    os.environ["EARLIER"] = release("185f5fcb") + "/bin/interisland"
 import link_rig
 import rig
 from link_rig import *
@@ -46,7 +45,7 @@ depot.start(DEPOT)
 assert wait(
     lambda: shore.is_up()
     and depot.is_up()
-    and (RELEASED or all(shore.status(ip)["cluster"]["format"] == 6 for ip in SHORE)),
+    and (RELEASED or all(shore.status(ip)["cluster"]["format"] == 7 for ip in SHORE)),
     180,
 ), "no start"
 time.sleep(15)

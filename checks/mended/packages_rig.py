@@ -1,14 +1,12 @@
 """core_rig's island, with gateways that may run the released 0.5.0."""
 import os
-import subprocess
 import sys
+
+from releases_rig import release
 
 # These may have to be built, and the rig has no network.
 if "OLD_RELEASE" not in os.environ:
-    subprocess.check_output(["bin/release", "last-0.5"])
-    os.environ["OLD_RELEASE"] = subprocess.check_output(
-        ["bin/release", "185f5fcb"], text=True
-    ).strip()
+    os.environ["OLD_RELEASE"] = release("185f5fcb")
 import core_rig
 import rig
 from core_rig import *

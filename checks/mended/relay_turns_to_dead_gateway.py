@@ -7,13 +7,12 @@ Promises: N11, F1; no slower than 0.5.0.
 Cause: `Link.outlet` calls `aimElsewhere` for packets in transit, so the losses come in runs of 25 s, which the hop's repair cannot cover.
 Run from the root of a git checkout. Exits 1 while the fault is there. `--control` leaves all three gateways running."""
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "EARLIER" not in os.environ:
-    os.environ["EARLIER"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
+    os.environ["EARLIER"] = release("185f5fcb") + "/bin/interisland"
 import link_rig
 import rig
 from link_rig import *

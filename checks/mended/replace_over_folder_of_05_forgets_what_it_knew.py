@@ -9,13 +9,11 @@ Cause: Restoration.salvage returns the last 0.5's result as it is, whose `recoll
 (By reading, moved suffixes are forgotten too, and a folder of 0.4 is not read at all.)
 With --control, Earth runs the new package from the start. Run as root from the root of a checkout, with BIND. Exits 1 while the fault is there."""
 import os
-import subprocess
+
+from releases_rig import release
 
 if "OLD_RELEASE" not in os.environ:
-    subprocess.check_output(["bin/release", "last-0.5"])
-    os.environ["OLD_RELEASE"] = subprocess.check_output(
-        ["bin/release", "185f5fcb"], text=True
-    ).strip()
+    os.environ["OLD_RELEASE"] = release("185f5fcb")
 import fleet_rig
 from known_rig import *
 

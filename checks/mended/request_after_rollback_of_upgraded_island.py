@@ -7,12 +7,11 @@ Cause: On a stream that began at 0.5, Tally.meet takes the first difference that
 the same fragment. A reading does not say where its hash began.
 Run from the root of a git checkout. Exits 1 while the fault is there. With --control Mars fetches one more name between the upgrade and the copy."""
 import os
-import subprocess
+
+from releases_rig import release
 
 if "EARLIER" not in os.environ:
-    os.environ["EARLIER"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
+    os.environ["EARLIER"] = release("185f5fcb") + "/bin/interisland"
 import fleet_rig
 from fleet_rig import *
 import socket
@@ -42,7 +41,7 @@ def restart(name, meanwhile="true"):
     must(meanwhile)
     NODES[name] = bg(f"{II} node {name}/{name}-1.toml", f"{name}.log")
     assert wait(
-        lambda: get(name, "/v1/status")["cluster"]["format"] == 6
+        lambda: get(name, "/v1/status")["cluster"]["format"] == 7
         and look(name, name + ".", "SOA").kind == "NOERROR",
         90,
     ), sh(f"tail {name}.log")

@@ -10,11 +10,12 @@ With --control Mars is started with 0.5.0 again.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import json
 import os
-import subprocess
 import sys
 
+from releases_rig import release
+
 if "RELEASED" not in os.environ:
-    os.environ["RELEASED"] = subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip()
+    os.environ["RELEASED"] = release("185f5fcb")
 from rig import *
 import lab as L
 

@@ -7,12 +7,11 @@ Cause: Gossip.receive owes a briefing only for a life that is new to headquarter
 The site holds no excerpt, so it sends no wish. A reminder after a silence would mend it.
 Run from the root of a git checkout. Exits 1 while the fault is there. With --control the site is formed from its own file."""
 import os
-import subprocess
+
+from releases_rig import release
 
 if "EARLIER" not in os.environ:
-    os.environ["EARLIER"] = (
-        subprocess.check_output(["bin/release", "185f5fcb"], text=True).strip() + "/bin/interisland"
-    )
+    os.environ["EARLIER"] = release("185f5fcb") + "/bin/interisland"
 import fleet_rig
 from fleet_rig import *
 
@@ -28,7 +27,7 @@ fleet_rig.II = II
 for name in ("hq", "shop"):
     stop(name)
     NODES[name] = bg(f"{II} node {name}/{name}-1.toml", f"{name}.log")
-    assert wait(lambda: get(name, "/v1/status")["cluster"]["format"] == 6, 90), sh(
+    assert wait(lambda: get(name, "/v1/status")["cluster"]["format"] == 7, 90), sh(
         f"tail {name}.log"
     )
 add_site("depot", more="--suffix depot.fleet.")

@@ -371,7 +371,8 @@ if __name__ == "__main__":
     if "RECORD_FOLDER" not in os.environ:
         subprocess.run([PRODUCT, "--help"], stdout=subprocess.DEVNULL, check=True)
         if "switch" in options.faults:
-            subprocess.run([PRODUCT, "last-0.4", "--help"], stdout=subprocess.DEVNULL, check=True)
+            for last in ("last-0.4", "last-0.6"):
+                subprocess.run([PRODUCT, last, "--help"], stdout=subprocess.DEVNULL, check=True)
         with tempfile.TemporaryDirectory() as folder:
             command = [
                 "unshare",

@@ -206,7 +206,7 @@ public final class GatewayProcess {
       }
       if (program == Program.LAST_RELEASE) {
         LOG.info("the island has not been switched, so the last 0.4 takes over");
-        Launcher.LAST_0_4.handOver("node", config.file().toString());
+        Launcher.LAST_0_6.handOver("node", config.file().toString());
       }
       Launcher.ofFormat(nextFormat.join()).handOver("node", config.file().toString());
     } catch (IOException | InterruptedException e) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.udp.Exec;
 import interisland.cluster.folder.DataFolder;
+import interisland.cluster.log.ReplicatedMachine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -13,9 +14,13 @@ import java.util.Optional;
 
 /** Runs one of the package's programs, through {@code bin/interisland}. */
 public enum Launcher {
-  LAST_0_4("last-0.4"),
-  LAST_0_5("last-0.5"),
+  /** It runs format 6, and passes older data on to the last 0.5 or the last 0.4. */
+  LAST_0_6("last-0.6"),
   NEWEST("the newest program");
+
+  /** The headers by which the last 0.4, 0.5 and 0.6 make themselves known in {@code /healthz}. */
+  public static final List<String> EARLIER_HEADERS =
+      List.of("Interisland-Format", "Interisland-Awaits-Format", "Interisland-Runs-Format");
 
   private final String title;
 
@@ -25,19 +30,21 @@ public enum Launcher {
 
   /** The program that runs a checkpoint of format 5 or later. */
   public static Launcher ofFormat(int format) {
-    return format == 5 ? LAST_0_5 : NEWEST;
+    return format < ReplicatedMachine.NEWEST_FORMAT ? LAST_0_6 : NEWEST;
   }
 
   /** The earlier program that runs a data folder, if this one does not. */
   public static Optional<Launcher> earlierOwnerOf(Path data) {
     return LastRelease.owns(data)
-        ? Optional.of(LAST_0_4)
+        ? Optional.of(LAST_0_6)
         : DataFolder.formatOf(data).map(Launcher::ofFormat).filter(owner -> owner != NEWEST);
   }
 
-  /** The same for a node. This program refills a folder of format 5 that is known to be old. */
+  /**
+   * The same for a node. This program refills a folder of format 5 or 6 that is known to be old.
+   */
   public static Optional<Launcher> earlierRunnerOf(Path data) {
-    return earlierOwnerOf(data).filter(owner -> owner != LAST_0_5 || !DataFolder.isRefuted(data));
+    return earlierOwnerOf(data).filter(_ -> LastRelease.owns(data) || !DataFolder.isRefuted(data));
   }
 
   /** Runs a command line in this process's place. It returns only by throwing. */

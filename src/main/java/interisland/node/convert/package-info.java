@@ -1,2 +1,2 @@
-/** The converter from format 4, and the only code that knows that format. */
+/** Hands the data of earlier versions to the programs that run and convert it. */
 package interisland.node.convert;

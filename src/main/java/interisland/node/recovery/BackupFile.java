@@ -4,7 +4,7 @@ import interisland.base.codec.Json;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.cluster.folder.StreamedCheckpoint;
-import interisland.node.convert.LastRelease;
+import interisland.node.convert.Launcher;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * checkpoint's manifest.
  */
 public final class BackupFile {
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   /** The format of an archive around a checkpoint of version 0.4 or earlier. */
   private static final int OLD_FORMAT = 1;
@@ -92,7 +92,7 @@ public final class BackupFile {
     return label;
   }
 
-  /** Writes the checkpoint into a new folder, in this version's format. */
+  /** Writes the checkpoint into a new folder, in a format that this version reads. */
   public static Label open(Path backup, Path folder) throws IOException {
     Label label;
     try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(backup))) {
@@ -103,7 +103,8 @@ public final class BackupFile {
     if (!label.isFromBeforeSwitch()) {
       return unpack(backup, folder);
     }
-    LastRelease.convertBackup(backup, label.island(), folder);
+    Launcher.LAST_0_6.run(
+        "open-backup", backup.toAbsolutePath().toString(), folder.toAbsolutePath().toString());
     return label;
   }
 

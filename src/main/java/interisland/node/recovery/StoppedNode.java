@@ -6,7 +6,6 @@ import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Member;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
 import interisland.dns.Name;
@@ -98,18 +97,6 @@ public final class StoppedNode implements AutoCloseable {
     Founding.skip(disk, position);
   }
 
-  /** Refuses an order that would replace another, in a folder of 0.5, which keeps only one. */
-  public void requireNoOtherSkip(long position) {
-    for (long other : Founding.openSkips(disk)) {
-      if (other != position) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "this folder is of version 0.5, which keeps one order, and has one for entry %d. Carry that out first, or take it back with --cancel"
-                .formatted(other));
-      }
-    }
-  }
-
   /** See {@link Founding#cancelSkip}. */
   public void cancelSkip(long position) {
     Founding.cancelSkip(disk, position);
@@ -135,8 +122,8 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   /**
-   * Has the last 0.5 apply the part of the log that is its own. Null if there is none. The folder
-   * must not be locked, since that program locks it.
+   * Has the earlier programs apply their parts of the log. Null if there is none. The folder must
+   * not be locked, since that program locks it.
    */
   public static Restoration.@Nullable Salvaged replayEarlierFormat(NodeConfig config)
       throws IOException {
@@ -183,11 +170,6 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    if (Checkpoint.read(salvaged.checkpoint()).format() > ReplicatedMachine.NEWEST_FORMAT) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "this island has switched to a later version, and only that one can salvage all of its log");
-    }
     if (mayLackCeilings(salvaged) && choices.leap() == null) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,

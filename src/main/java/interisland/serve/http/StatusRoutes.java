@@ -32,12 +32,6 @@ public final class StatusRoutes implements RouteGroup {
   /** The launcher names a later format if it has that one's program too. */
   public static final int PACKAGE_FORMAT = Integer.getInteger("interisland.format", NEWEST_FORMAT);
 
-  /** The header by which the last 0.5 makes itself known in {@code /healthz}. */
-  public static final String AWAITS_FORMAT = "Interisland-Awaits-Format";
-
-  /** The header by which this program does so, if its package has a later one. */
-  public static final String RUNS_FORMAT = "Interisland-Runs-Format";
-
   /** Zones beyond this many have no series of their own; those nearest their bounds come first. */
   public static final int MAX_ZONE_SERIES = 1000;
 
@@ -96,9 +90,6 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private void health(Call call) throws IOException {
-    if (PACKAGE_FORMAT > NEWEST_FORMAT) {
-      call.setHeader(RUNS_FORMAT, Integer.toString(NEWEST_FORMAT));
-    }
     if (!views.mayAnswer()) {
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");
     }

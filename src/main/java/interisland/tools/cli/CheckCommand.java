@@ -183,7 +183,6 @@ final class CheckCommand implements Callable<Integer> {
 
   /** Until the switch an earlier program runs the node, and that knows fewer keys. */
   private static void askEarlierProgram(Launcher program, NodeConfig config) {
-    NodeCommand.requireFitFor(program, config);
     try {
       program.run("check", config.file().toString());
     } catch (IOException e) {

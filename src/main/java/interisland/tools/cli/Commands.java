@@ -69,13 +69,10 @@ final class Commands {
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
-          ConvertCommand.class,
-          OpenBackupCommand.class,
-          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 
-  private static final Set<String> FOR_ANY_VERSION = Set.of("lookup", "update", "upgrade");
+  private static final Set<String> FOR_ANY_VERSION = Set.of("lookup", "update");
 
   private Commands() {}
 

@@ -5,7 +5,6 @@ import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
 import interisland.node.config.NodeConfig;
-import interisland.node.config.PeerReach;
 import interisland.node.convert.Launcher;
 import interisland.node.recovery.NewSiteMark;
 import interisland.node.relay.RelayProcess;
@@ -57,12 +56,6 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfig config = NodeConfig.read(file);
     Optional<Launcher> owner = Launcher.earlierRunnerOf(config.data());
     if (owner.isPresent()) {
-      requireFitFor(owner.get(), config);
-      // The earlier programs have no alarm for this.
-      config
-          .gateway()
-          .flatMap(own -> new PeerReach(config.node(), own.peer()).fault(own.members()))
-          .ifPresent(LOG::warn);
       return Main.handOverTo(owner.get());
     }
     config
@@ -81,18 +74,6 @@ final class NodeCommand implements Callable<Integer> {
           e);
     }
     return 0;
-  }
-
-  /** The last 0.4 would let its island switch, though the members could then not connect. */
-  static void requireFitFor(Launcher program, NodeConfig config) {
-    Optional<String> fault =
-        config
-            .gateway()
-            .filter(own -> program == Launcher.LAST_0_4 && own.members().size() > 1)
-            .flatMap(own -> own.peerTls().faultAmong(own.members().size()));
-    if (fault.isPresent()) {
-      throw Refusal.invalid(fault.get() + ". Until then, run the earlier package");
-    }
   }
 
   private static String ports(NodeConfig config) {

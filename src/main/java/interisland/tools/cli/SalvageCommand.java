@@ -47,7 +47,7 @@ final class SalvageCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeConfig config = NodeConfig.read(file);
     if (LastRelease.owns(config.data())) {
-      return Main.handOverTo(Launcher.LAST_0_4);
+      return Main.handOverTo(Launcher.LAST_0_6);
     }
     StoppedNode.Choices choices = newEpoch.choices(null);
     output.note("Reading the log in " + config.data());

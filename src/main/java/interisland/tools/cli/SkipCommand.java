@@ -43,15 +43,6 @@ final class SkipCommand implements Callable<Integer> {
     NodeConfig config = NodeConfig.read(file);
     Optional<Launcher> owner = Launcher.earlierOwnerOf(config.data());
     if (owner.isPresent()) {
-      if (owner.get() == Launcher.LAST_0_5 && !cancel) {
-        try (StoppedNode node = new StoppedNode(config)) {
-          node.requireNoOtherSkip(position);
-        }
-        // That program's refusal sends the operator to any one gateway.
-        output.note(
-            "If you are told to use --force and salvage, give --force on every gateway, start none, and run `interisland salvage` without --accept-loss on each. "
-                + SalvageCommand.WHICH_SURVIVOR);
-      }
       return Main.handOverTo(owner.get());
     }
     try (StoppedNode node = new StoppedNode(config)) {

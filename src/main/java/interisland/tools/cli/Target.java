@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
-import interisland.node.config.NodeConfig;
 import interisland.node.config.OwnNode;
-import interisland.node.convert.LastRelease;
 import interisland.node.convert.Launcher;
 import interisland.node.site.Site;
 import interisland.serve.http.Call;
-import interisland.serve.http.StatusRoutes;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Endpoints;
 import interisland.tools.lab.Lab;
@@ -27,10 +24,8 @@ import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -143,46 +138,21 @@ final class Target {
   Optional<Launcher> earlierProgram() {
     try {
       List<ApiClient> clients = isWholeLab() ? islands() : List.of(anonymous());
-      List<Launcher> earlier =
-          clients.stream()
-              .map(Target::programOf)
-              .takeWhile(each -> each != Launcher.NEWEST)
-              .toList();
-      return earlier.size() < clients.size()
-          ? Optional.empty()
-          : earlier.stream().max(Comparator.naturalOrder());
+      return clients.stream().allMatch(Target::runsEarlierProgram)
+          ? Optional.of(Launcher.LAST_0_6)
+          : Optional.empty();
     } catch (IOException | UncheckedIOException | Refusal | MalformedException _) {
       return Optional.empty();
     }
   }
 
-  private static Launcher programOf(ApiClient client) {
-    Set<String> headers = client.headersAmong(LastRelease.HEADER, StatusRoutes.AWAITS_FORMAT);
-    if (headers.isEmpty()) {
-      return Launcher.NEWEST;
-    }
-    return headers.contains(LastRelease.HEADER) ? Launcher.LAST_0_4 : Launcher.LAST_0_5;
+  private static boolean runsEarlierProgram(ApiClient client) {
+    return !client.headersAmong(Launcher.EARLIER_HEADERS.toArray(String[]::new)).isEmpty();
   }
 
   /** Whether the options name a lab but no island of it. */
   boolean isWholeLab() {
     return lab != null && island == null;
-  }
-
-  /** The config of this machine's node, if the options name no other and that is a relay. */
-  Optional<NodeConfig> ownRelay() {
-    return isOwnNode() && Files.isReadable(config) && !OwnNode.isGateway(config)
-        ? Optional.of(NodeConfig.read(config))
-        : Optional.empty();
-  }
-
-  /** The lab's relays that the options name: all of them, one, or none. */
-  List<Endpoints.Relay> relays() throws IOException {
-    return lab == null
-        ? List.of()
-        : Lab.in(lab).endpoints().relays().stream()
-            .filter(relay -> island == null || relay.name().equals(island))
-            .toList();
   }
 
   /** A client for each island of the lab. */

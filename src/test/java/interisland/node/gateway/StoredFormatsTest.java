@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the backups that earlier builds stored, through the last 0.4 and the converter. {@link
- * StoredFolderIT} opens their data folders.
+ * Opens the backups that earlier builds stored, those of 0.4 and before through the last 0.6.
+ * {@link StoredFolderIT} opens their data folders.
  */
 class StoredFormatsTest {
   private static final Name THARSIS = Name.of("tharsis.");
@@ -58,6 +58,7 @@ class StoredFormatsTest {
     "formats-0.3.0.zip, 887e19e22b8a1df0d4043c5e7e714ac40b63102ddbd0fe78ad1a9919488a4eb8",
     "formats-0.4.0.zip, 2fcf40e03ea8d3f1b38ba3bf7e03ecf31c4d2823f4a49b96dd5a46ceb50b31af",
     "formats-0.5.0.zip, b18efd237eb0a3a971b9e54273e788b79bdd503a55a9fcabc9c4722634c28e2f",
+    "formats-0.6.0.zip, 658e8c9109e6e6a536a929787971cb0f48ed0850449f397f44d39d22e84c3fe0",
   })
   void aReleasedSampleNeverChanges(String name, String sha256) {
     assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);

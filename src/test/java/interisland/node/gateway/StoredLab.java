@@ -49,6 +49,7 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
   static RunningLab stopped(String name, Path stored) throws IOException {
     Release.LAST.require();
     Release.LAST_OF_5.require();
+    Release.LAST_OF_6.require();
     RunningLab lab =
         LastRelease.owns(stored.resolve("data"))
             ? RunningLab.upUnswitched(name, FormatFixture.SCENARIO)
@@ -115,9 +116,9 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
     lab.close();
   }
 
-  /** An island of 0.5 does, and its port is closed while it restarts. */
+  /** An island of 0.5 or 0.6 does, and its port is closed while it restarts. */
   private static boolean switchesUnasked(Path sample) {
-    return sample.endsWith("formats-0.5.0.zip");
+    return sample.getFileName().toString().matches("formats-0\\.[56]\\..*");
   }
 
   static void awaitUnaskedSwitch(Path sample, RunningLab lab, String island) throws IOException {
@@ -131,8 +132,7 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
                           .body()
                           .path("version")
                           .asString())
-                  .isNotEmpty()
-                  .doesNotStartWith("0.5"));
+                  .matches("0\\.7\\..*"));
       lab.awaitAnswering(island + "-1");
     }
   }

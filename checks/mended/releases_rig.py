@@ -1,0 +1,1 @@
+../known/releases_rig.py
