@@ -11,7 +11,6 @@ SOUND_SEED = 1
 
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
-    "names-of-both-branches": (7200349, "both branches"),
     "heavy-load-outlasts-the-limit": (5110404, "never answers"),
     "name-still-misses": (7100999, "status=MISS"),
     "check-reads-unnoticed-damage": (7101994, "is damaged"),

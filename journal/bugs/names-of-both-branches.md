@@ -1,7 +1,14 @@
-# A simulated replica held names of both sides of a fork
+# A simulated replica seemed to hold names of both sides of a fork
 
-**Open.** Seed 7200349 of `checks/known/simulated_federations_fail.py`. It has no id. Found by a run of fresh seeds.
+**The check was wrong, and the product right.** Seed 7200349, found by a run of fresh seeds.
 
-**How it shows.** `BRANCHES_ARE_NOT_MIXED` fails: after its origin's disks went back, a replica has a name of the lost history and one of the new. It fails on 662449c4 and on 29a9965d.
+**How it showed.** `BRANCHES_ARE_NOT_MIXED` failed: after its origin's disks went back, a replica had an address of the lost history and a name of the new one.
 
-It has not been traced, or shown on real programs. It is not known whether a lookup could get both.
+**Cause.** The origin was backed up on the branch that it later lost, and was then restored from that backup. So the "lost" address was rightly back, in a new epoch. The replica adopted that epoch, and the story wrote its new name into the zone.
+
+| option | verdict |
+|---|---|
+| Check only in the epoch of the rollback | A mix in a later epoch would pass unseen. |
+| **In a later epoch, require the replica to equal its origin at the same version** | Chosen. `ForkedZones` notes the origin's versions as it looks. |
+
+**Test.** The seed passes to its end. A planted fault, by which a partial replica holds a name that its origin lacks, was caught when it acted only in the first epoch, and when it acted only in the restored one.

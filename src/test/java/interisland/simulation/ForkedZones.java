@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The zones that an origin adds, changes, hides and removes on both sides of a {@link Rollback}.
@@ -51,6 +52,12 @@ final class ForkedZones implements Story {
 
   private record Replica(Site site, Name apex) {}
 
+  private record Version(Name apex, long epoch, long sequence, @Nullable Rr soa) {
+    static Version of(Zone zone) {
+      return new Version(zone.apex(), zone.head().epoch(), zone.head().sequence(), zone.soa());
+    }
+  }
+
   /** A lost version that a replica was seen to hold, and its island's epoch then. */
   private record Sighting(long epoch, boolean whole) {}
 
@@ -65,6 +72,7 @@ final class ForkedZones implements Story {
   private final Set<Name> relistedSince = new HashSet<>();
   private final Map<Replica, Sighting> sightings = new LinkedHashMap<>();
   private final Map<Site, Bars.Place> looked = new HashMap<>();
+  private final Map<Version, Zone> restoredVersions = new HashMap<>();
   private final Set<Replica> preloaded = new HashSet<>();
   private Phase phase = Phase.COMMON;
   private long originEpoch;
@@ -75,7 +83,14 @@ final class ForkedZones implements Story {
     this.origin = origin;
     apexes =
         IntStream.range(0, ZONES).mapToObj(i -> SideZones.name("z" + i + ".fork", origin)).toList();
-    zones.world.outside.repeat(LOOK_MS, () -> abroad().forEach(this::look));
+    zones.world.outside.repeat(
+        LOOK_MS,
+        () -> {
+          if (phase == Phase.KEPT) {
+            lookAtOrigin();
+          }
+          abroad().forEach(this::look);
+        });
   }
 
   /** Adds the old zones, and says which is still missing. */
@@ -202,9 +217,8 @@ final class ForkedZones implements Story {
       Zone zone = view.zones().get(apex);
       Sighting last = sightings.get(replica);
       if (zone != null && isLost(zone)) {
-        Verdict kept = zone.verdict(kept(apex));
         zones.referee.require(
-            kept == null || kept.records().isEmpty(),
+            isOfOneBranch(zone),
             Invariant.BRANCHES_ARE_NOT_MIXED,
             () -> site.name() + " holds names of both branches of " + apex);
         sightings.put(replica, new Sighting(place.epoch(), zone.whole()));
@@ -221,6 +235,38 @@ final class ForkedZones implements Story {
                     + apex
                     + " that its origin had lost, for "
                     + zone);
+      }
+    }
+  }
+
+  /**
+   * Whether a replica that has a lost address holds no name of another history. A restore can bring
+   * that address back in a new epoch, where the replica must equal its origin.
+   */
+  private boolean isOfOneBranch(Zone replica) {
+    Name apex = replica.apex();
+    if (replica.head().epoch() == originEpoch) {
+      Verdict kept = replica.verdict(kept(apex));
+      return kept == null || kept.records().isEmpty();
+    }
+    Zone original = restoredVersions.get(Version.of(replica));
+    return original == null
+        || Stream.of(www(apex), kept(apex))
+            .allMatch(
+                name -> {
+                  Verdict held = replica.verdict(name);
+                  return held == null || held.records().equals(original.at(name));
+                });
+  }
+
+  /** A version that comes and goes between two looks is missed, but a mix outlasts it. */
+  private void lookAtOrigin() {
+    for (Machine machine : origin.voters().stream().filter(Machine::serves).toList()) {
+      for (Name apex : apexes) {
+        Zone zone = machine.gateway().island().state().view().zones().get(apex);
+        if (zone != null && zone.whole() && zone.head().epoch() != originEpoch) {
+          restoredVersions.put(Version.of(zone), zone);
+        }
       }
     }
   }
