@@ -50,6 +50,11 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
             .toList());
   }
 
+  /** Whether the pattern chooses any zone of this grant. */
+  public boolean overlaps(ZonePattern pattern) {
+    return covers(pattern) || zones.stream().anyMatch(pattern::covers);
+  }
+
   private boolean covers(ZonePattern pattern) {
     return zones.stream().anyMatch(own -> own.covers(pattern));
   }

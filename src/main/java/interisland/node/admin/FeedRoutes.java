@@ -3,6 +3,7 @@ package interisland.node.admin;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.model.Discards;
@@ -93,12 +94,15 @@ public final class FeedRoutes implements RouteGroup {
     showHidden(call, orders.give(new FeedCommand.Hide(Orders.patterns(call))));
   }
 
+  /** A token is shown only the patterns that bear on its own zones. */
   private void showHidden(Call call, boolean changed) throws IOException {
+    Grant grant = call.grant();
     call.json(
         200,
         orders.read(
             () -> {
-              List<ZonePattern> hidden = island.feeds().status().hidden();
+              List<ZonePattern> hidden =
+                  island.feeds().status().hidden().stream().filter(grant::overlaps).toList();
               return Map.of(
                   "changed",
                   changed,

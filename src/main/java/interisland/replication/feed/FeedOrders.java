@@ -93,9 +93,8 @@ final class FeedOrders {
     List<ZonePattern> before = registry.get().settings.hidden;
     for (ZonePattern pattern : patterns) {
       if (!before.contains(pattern)) {
-        throw new Refusal(
-            Refusal.Reason.NOT_FOUND,
-            pattern + " is not among the hidden patterns, which are " + before);
+        // The caller may have the right to this pattern alone, so the others are not named.
+        throw new Refusal(Refusal.Reason.NOT_FOUND, pattern + " is not among the hidden patterns");
       }
     }
     registry.get().hide(before.stream().filter(pattern -> !patterns.contains(pattern)).toList());

@@ -99,6 +99,25 @@ class OrderReachIT {
   }
 
   @Test
+  void aTokenIsToldOnlyTheHiddenPatternsThatBearOnItsZones() throws Exception {
+    try (Drill drill = Drill.alone("reach-patterns", 1)) {
+      drill.add(NODE, "payroll.earth.");
+      order(drill, "hide", "payroll.earth.", "*.secret.earth.", "*.labs.earth.");
+      List<String> narrow = token(drill, "narrow", "'one.labs.earth.'");
+
+      String hid = Shell.interisland("hide", "one.labs.earth.", narrow).ok();
+      String published = Shell.interisland("publish", "one.labs.earth.", narrow).ok();
+      String refused = Shell.interisland("publish", "one.labs.earth.", narrow).err();
+
+      assertThat(hid).contains("one.labs.earth.", "*.labs.earth.");
+      assertThat(published).contains("*.labs.earth.").doesNotContain("one.labs.earth.");
+      assertThat(refused).contains("not among the hidden patterns");
+      assertThat(hid + published + refused).doesNotContain("payroll", "secret");
+      assertThat(order(drill, "hide", "*.labs.earth.")).contains("payroll", "secret");
+    }
+  }
+
+  @Test
   void aTokenForACatalogAloneDoesNotRewindIt() throws Exception {
     try (Drill drill = Drill.alone("reach-catalog", 1)) {
       drill
