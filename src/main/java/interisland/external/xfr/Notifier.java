@@ -66,7 +66,7 @@ public final class Notifier {
   /** Starts to follow changes to the zones. */
   public void start(Ledger ledger, Feeds feeds) {
     feeds.listen(
-        new FeedListener() {
+        new FeedListener.Adapter() {
           @Override
           public void zoneChanged(Name apex) {
             changed(apex);

@@ -69,7 +69,7 @@ public record Island(
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     transport.onRollback(tickets::wentBack);
     feeds.listen(
-        new FeedListener() {
+        new FeedListener.Adapter() {
           @Override
           public void formedAgain() {
             tickets.restored();

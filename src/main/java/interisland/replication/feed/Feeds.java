@@ -84,6 +84,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   private final Context context;
   private final List<FeedListener> listeners = new ArrayList<>();
+  private final FeedListener broadcast = new Broadcast();
   private final Serving serving;
   private final Replicas replicas;
   private final Heartbeats heartbeats;
@@ -108,16 +109,12 @@ public final class Feeds implements StateModule<FeedCommand> {
       Directory directory,
       OwnSuffixes suffixes) {
     context = new Context(replica, ledger, transport, directory, suffixes);
-    serving =
-        new Serving(
-            context,
-            () -> registry().topology(),
-            (island, apex) -> listeners.stream().anyMatch(each -> each.servesNames(island, apex)));
-    replicas = new Replicas(context, () -> registry().claims, new Broadcast());
+    serving = new Serving(context, () -> registry().topology(), broadcast::servesNames);
+    replicas = new Replicas(context, () -> registry().claims, broadcast);
     Branches branches = new Branches(context, replicas, serving);
     heartbeats =
         new Heartbeats(
-            context, serving, replicas, branches, () -> registry().topology(), new Broadcast());
+            context, serving, replicas, branches, () -> registry().topology(), broadcast);
     publisher =
         new Publisher(
             context,
@@ -126,12 +123,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             () -> registry().tenures,
             this::partings);
     ancestry = new Ancestry(this::registry, publisher);
-    hiding =
-        new Hiding(
-            context,
-            this::registry,
-            publisher,
-            apex -> listeners.forEach(listener -> listener.hidingChanged(apex)));
+    hiding = new Hiding(context, this::registry, publisher, broadcast::hidingChanged);
     BulletinReceiver bulletins =
         new BulletinReceiver(context, heartbeats, () -> registry().claims.reviewSoon());
     receiver = new FeedReceiver(context, replicas, branches, bulletins);
@@ -148,7 +140,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             inbox,
             handover,
             hiding,
-            new Broadcast());
+            broadcast);
     orders = new FeedOrders(context, this::registry, replicas);
     rooms = new MemberRooms(context, NameRoom.OWN);
     leader = new Leader(context, this::registry, reporter, inbox);
@@ -201,7 +193,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   /** Read on first use, as a node has no store until its first checkpoint is loaded. */
   private Registry registry() {
     if (loaded == null) {
-      loaded = new Registry(context, serving, new Broadcast());
+      loaded = new Registry(context, serving, broadcast);
     }
     return loaded;
   }
@@ -248,6 +240,21 @@ public final class Feeds implements StateModule<FeedCommand> {
     public void formedAgain() {
       listeners.forEach(FeedListener::formedAgain);
     }
+
+    @Override
+    public boolean servesNames(String island, Name apex) {
+      return listeners.stream().anyMatch(listener -> listener.servesNames(island, apex));
+    }
+
+    @Override
+    public void hidingChanged(Name apex) {
+      listeners.forEach(listener -> listener.hidingChanged(apex));
+    }
+
+    @Override
+    public void servedStale(String origin, long time) {
+      listeners.forEach(listener -> listener.servedStale(origin, time));
+    }
   }
 
   public void listen(FeedListener listener) {
@@ -263,7 +270,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     if (own != null && listing != null) {
       own.subscribers.values().forEach(subscriber -> subscriber.due.add(listing.id()));
     }
-    listeners.forEach(listener -> listener.zoneChanged(apex));
+    broadcast.zoneChanged(apex);
   }
 
   public Ancestry ancestry() {
@@ -638,18 +645,14 @@ public final class Feeds implements StateModule<FeedCommand> {
       case FeedCommand.RemoveDiscard(String id) -> {
         return new Discards(context.replica()).remove(id);
       }
-      case FeedCommand.Adopt(String origin, var listed) -> {
-        orders.adopt(origin, listed);
-        listeners.forEach(listener -> listener.adopted(origin));
-      }
+      case FeedCommand.Adopt(String origin, var listed) -> orders.adopt(origin, listed);
       case FeedCommand.Retry retry -> orders.retry(retry.apex());
       case FeedCommand.Refill refill -> orders.refill(refill.apex());
       case FeedCommand.ServeStale(String origin) -> {
         Feed feed = orders.unconfirmed(origin);
         context.suffixes().serveReplicasOf(origin);
         if (feed != null) {
-          long time = replicas.serveStale(feed);
-          listeners.forEach(listener -> listener.servedStale(origin, time));
+          broadcast.servedStale(origin, replicas.serveStale(feed));
         }
       }
       case FeedCommand.Heartbeat _ -> publisher.beat(registry().own());
@@ -743,7 +746,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public void reload() {
-    loaded = new Registry(context, serving, new Broadcast());
+    loaded = new Registry(context, serving, broadcast);
     loaded.notePlan();
     publisher.reload();
     leader.reload();

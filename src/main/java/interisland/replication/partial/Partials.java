@@ -77,7 +77,7 @@ public final class Partials implements StateModule<PartialCommand> {
   public Partials(StateContext replica, Ledger ledger, Transport transport, Feeds feeds) {
     this(replica, ledger, transport, ZoneLists.of(feeds));
     feeds.listen(
-        new FeedListener() {
+        new FeedListener.Adapter() {
           @Override
           public void zoneChanged(Name apex) {
             asking.zoneChanged(apex);

@@ -12,11 +12,13 @@ import interisland.external.xfr.Server;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.model.FeedListener;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Lookup;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,23 @@ class ClosedSuffixTest {
     assertThat(status(mars, "absent.base.earth.")).isEqualTo(Status.NXDOMAIN);
     assertThat(earth.alarms()).isEmpty();
     assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void theServedNamesAreLookedAtAgainWhenAnOwnClaimChanges() {
+    start();
+    List<Name> heard = new ArrayList<>();
+    earth.feeds.listen(
+        new FeedListener.Adapter() {
+          @Override
+          public void hidingChanged(Name apex) {
+            heard.add(apex);
+          }
+        });
+
+    sea.replan(sea.giving("depot", "earth"));
+
+    assertThat(heard).contains(Name.of("depot."));
   }
 
   @Test

@@ -150,7 +150,7 @@ class LongListTest {
     fill(earth, 0, ZONES);
     Map<Long, Integer> zonesByEntry = new HashMap<>();
     earth.feeds.listen(
-        new FeedListener() {
+        new FeedListener.Adapter() {
           @Override
           public void hidingChanged(Name apex) {
             zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum);

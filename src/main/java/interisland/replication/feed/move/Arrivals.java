@@ -79,7 +79,7 @@ public record Arrivals(
   @Override
   public void onReceived(Consumer<Name> listener) {
     listen.accept(
-        new FeedListener() {
+        new FeedListener.Adapter() {
           @Override
           public void received(Name apex) {
             listener.accept(apex);
