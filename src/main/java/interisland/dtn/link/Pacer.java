@@ -39,6 +39,9 @@ final class Pacer {
   private Optional<Integer> fragmentBytes = Optional.empty();
   private double freeAt;
 
+  /** When all that was sent will have left. A burst that makes up for a late tick is queued. */
+  private double drainedAt;
+
   /** The size that bundles are split to, if this contact is too short for a full datagram. */
   static Optional<Integer> fragmentBytes(Window planned) {
     long capacity = planned.bytesLeft(planned.startMs());
@@ -63,6 +66,7 @@ final class Pacer {
     // The bound matters after the clock has stepped back. It leaves room for a bundle in fragments.
     freeAt = Math.clamp(freeAt, now - BURST_MS * speed, now + 2 * packet);
     freeAt = Math.max(freeAt, (double) Math.min(now, window.startMs()));
+    drainedAt = Math.clamp(drainedAt, (double) now, now + 2 * packet + BURST_MS * speed);
     double ready = Math.max(freeAt, window.startMs() + guard);
     double needed =
         Math.min(
@@ -71,7 +75,8 @@ final class Pacer {
                 fragmentBytes.orElse(BundleFraming.MAX_DATAGRAM_BYTES)
                     + BundleFraming.IP_AND_UDP_BYTES),
             MOST_OF_A_CONTACT * (window.endMs() - window.startMs()));
-    boolean fits = Math.max(ready, (double) now) + needed + guard <= window.endMs();
+    boolean fits =
+        Math.max(Math.max(ready, (double) now) + guard, drainedAt) + needed <= window.endMs();
     return fits ? ready : Double.POSITIVE_INFINITY;
   }
 
@@ -127,7 +132,9 @@ final class Pacer {
   }
 
   void sent(Window window, int datagramBytes) {
-    freeAt += millis(window, datagramBytes + BundleFraming.IP_AND_UDP_BYTES);
+    double millis = millis(window, datagramBytes + BundleFraming.IP_AND_UDP_BYTES);
+    freeAt += millis;
+    drainedAt += millis;
   }
 
   private static double millis(Window window, int bytes) {

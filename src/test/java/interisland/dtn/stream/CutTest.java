@@ -33,6 +33,14 @@ class CutTest {
     assertThat(cut.far().largest).isLessThanOrEqualTo(1452);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void aBurstThatIsStillQueuedDoesNotRunPastTheContact(int seed) {
+    Cut cut = new Cut("short", 5, loss(0.05, 50), seed);
+    var _ = cut.run.catchUp();
+    assertThat(cut.far().refused).isZero();
+  }
+
   @Test
   void aReplyDoesNotWaitForSpareRepair() {
     Conjunction run = new Conjunction(5, Noise.NONE, Noise.NONE, 1);
