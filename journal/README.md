@@ -121,6 +121,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [neighbours-at-0.5](neighbours-at-0.5.md) | checking every message, and cutting off the version that cannot read that |
 | [what-a-party-was-spared](what-a-party-was-spared.md) | how each party comes to hear of every join |
 | [custody](custody.md) | custody, and a failover that costs no round trip |
 | [transport-in-the-log](transport-in-the-log.md) | how much of the transport the log holds |

@@ -8,12 +8,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the sender's {@link Tally} before each message, once the receiver is known to read that. So
- * no message is read that was joined from two branches of a sender that went back in time, or that
- * follows a message of the other branch.
+ * Puts the sender's {@link Tally} before each message. So no message is read that was joined from
+ * two branches of a sender that went back in time, or that follows a message of the other branch. A
+ * sender at 0.6 leaves a stream's first messages unchecked, so those are read too.
  */
 final class MessageCheck {
-  /** No message begins with this, so an island that has gone back to 0.5 misreads none. */
+  /** No message begins with this, so an island at 0.5 misreads none. */
   private static final int KIND = 0x7f;
 
   /** Begins a stream's first checked message, which also gives the tally before it. */
@@ -30,11 +30,9 @@ final class MessageCheck {
     ByteWriter out = new ByteWriter();
     if (streams.checkedFrom != null) {
       out.u8(KIND);
-    } else if (them.tallies) {
+    } else {
       streams.checkedFrom = streams.next;
       out.raw(OPENING).u32(before.sum()).varint(before.since());
-    } else {
-      return head;
     }
     return out.u32(after.sum()).raw(head).toBytes();
   }

@@ -44,7 +44,7 @@ final class Multicast {
     for (String to : heads.size() > 1 ? heads.keySet() : List.<String>of()) {
       sorter
           .next(to, known.self())
-          .filter(_ -> known.knows(to))
+          .filter(_ -> known.knows(to) && !correspondents.isOutdated(to))
           .ifPresent(way -> byWay.computeIfAbsent(way, _ -> new ArrayList<>()).add(to));
     }
     SortedMap<String, byte[]> together = new TreeMap<>(heads);

@@ -90,6 +90,14 @@ final class PeerStreams {
       return written == null || theirs.fragments() != next || !written.contradicts(theirs);
     }
 
+    /** Whether the receiver passed over our first check, and so cannot read the later ones. */
+    boolean wasReadUnchecked(Tally.Reading theirs) {
+      return written != null
+          && checkedFrom != null
+          && theirs.fragments() > checkedFrom
+          && theirs.since() > checkedFrom;
+    }
+
     /** Compares the sender's tally with ours, once delivery has reached it. */
     boolean isAsExpected() {
       Tally.Reading theirs = expected;
@@ -102,6 +110,7 @@ final class PeerStreams {
 
     void forgetIncoming() {
       taken = null;
+      takesChecks = false;
       expected = null;
       delivered = 0;
       received = new Ranges();
@@ -120,7 +129,7 @@ final class PeerStreams {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean restoredSince;
 
-  /** Whether that start was only because the other island went back to 0.5. */
+  /** Whether that start was only because the other island had run 0.5. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean startedOverForThem;
 
@@ -142,6 +151,10 @@ final class PeerStreams {
   /** Whether its acknowledgements have {@link Tallies}, so that it reads ours too. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   public boolean tallies;
+
+  /** See {@link Transport#isOutdated}. A restore of either island does not change it. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  public boolean outdated;
 
   /** Whether we have sent it {@link Tallies}, since it was last found not to read them. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)

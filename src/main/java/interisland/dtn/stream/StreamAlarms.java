@@ -7,7 +7,9 @@ import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Raises an alarm for each stream that does not get on, at either end. The state loop owns it. */
@@ -16,6 +18,7 @@ final class StreamAlarms {
   private static final long OUTAGE_MS = Duration.ofMinutes(15).toMillis();
 
   private final Map<String, Long> heardAt = new HashMap<>();
+  private final Set<String> outdated = new HashSet<>();
   private final StateContext replica;
   private final Supplier<AckForecast> outlook;
   private final Stalls outgoing;
@@ -43,6 +46,8 @@ final class StreamAlarms {
     if (them.ourEpoch == replica.epoch() && them.needsRestore()) {
       raiseRolledBack(replica, them.island);
     }
+    checkVersion(them.island, isParty && them.outdated);
+    boolean talks = isParty && !them.outdated;
     if (hasReturned(them)) {
       outgoing.excuse(them.island, replica.clock().now());
       incoming.excuse(them.island, replica.clock().now());
@@ -61,17 +66,32 @@ final class StreamAlarms {
     check(
         outgoing,
         them.island,
-        isParty && settled > 0,
+        talks && settled > 0,
         settled,
         "our messages to it go unacknowledged, though the plan has had time for three round trips."
             + " They are sent again. Check that island, the relays between, and their addresses");
     check(
         incoming,
         them.island,
-        isParty && gap,
+        talks && gap,
         delivered,
         "its messages wait behind a fragment that has not come in three round trips. Check that"
             + " island's alarms, and the relays between");
+  }
+
+  private void checkVersion(String island, boolean isOutdated) {
+    if (isOutdated) {
+      outdated.add(island);
+      replica
+          .alarms()
+          .raise(
+              AlarmKind.LINK_VERSION,
+              island,
+              "it runs version 0.5, so no messages pass between it and this island. They wait."
+                  + " Install 0.6 or later on each of its gateways");
+    } else if (outdated.remove(island)) {
+      replica.alarms().clear(AlarmKind.LINK_VERSION, island);
+    }
   }
 
   /** Whether the island is heard again after a silence that the plan does not explain. */

@@ -55,7 +55,14 @@ record StreamFrame(long epoch, long theirEpoch, long time, Body body) {
    * @param after how many of the channel's fragments were written before it
    */
   record Pulse(boolean renewed, Transport.Channel channel, long number, long after, byte[] bytes)
-      implements Body {}
+      implements Body {
+    /** Pulses are numbered from 1, so every version acknowledges this one, and none reads it. */
+    static final Pulse PROBE = new Pulse(false, Transport.Channel.CONTROL, 0, 0, new byte[0]);
+
+    boolean isProbe() {
+      return number == 0;
+    }
+  }
 
   /**
    * For each channel, the fragments that are durable at the receiver, as {@link Ranges}, and how

@@ -149,7 +149,9 @@ final class StreamState {
     byte[] head = MessageCheck.write(them, channel, own, body);
     correspondents.bodies.append(them, channel, head, digest, body.length, PIECE_BYTES);
     beginWait(them, streams, wasSettled);
-    if (hasKey(them)) {
+    if (them.outdated) {
+      them.owesAck = true;
+    } else if (hasKey(them)) {
       var start = new StreamFrame.Piece(them.outgoingRenewed, channel, first, false, new byte[0]);
       int count = (int) (streams.next - first);
       int keyIds = topology.get().keyring().keyIds(to);
@@ -233,7 +235,8 @@ final class StreamState {
     }
     them.owesAck = false;
     them.sentTallies = true;
-    post(them, ACK_PRIORITY, false, 0, StreamFrame.Ack.of(them));
+    StreamFrame.Body body = them.outdated ? StreamFrame.Pulse.PROBE : StreamFrame.Ack.of(them);
+    post(them, ACK_PRIORITY, false, 0, body);
   }
 
   /** Takes a packet for this island, which may hold anything. */
@@ -352,8 +355,10 @@ final class StreamState {
     them.heardEpoch(streamFrame.epoch(), tallies);
     them.tallies |= hasTallies;
 
-    them.heardAt = replica.time();
-    them.unansweredSince = 0;
+    if (!them.outdated) {
+      them.heardAt = replica.time();
+      them.unansweredSince = 0;
+    }
     if (them.owesRestart) {
       announceRestart(them);
     }
@@ -379,6 +384,10 @@ final class StreamState {
       }
       return;
     }
+    if (them.outdated || (streamFrame.body() instanceof StreamFrame.Ack && !hasTallies)) {
+      hearOutdated(them, streamFrame);
+      return;
+    }
     if (streamFrame.time() != 0) {
       them.timeliness.heard(streamFrame.time(), replica);
     }
@@ -391,6 +400,31 @@ final class StreamState {
       }
       case StreamFrame.Pulse pulse -> keep(them, pulse);
       case StreamFrame.Ack ack -> discharge(them, ack);
+    }
+  }
+
+  /**
+   * Takes a frame of an island that runs 0.5, or did until now. That version cannot read checked
+   * messages, so nothing passes either way, and a probe goes in place of each acknowledgement. The
+   * streams start again once the island shows a later version.
+   */
+  private void hearOutdated(PeerStreams them, StreamFrame frame) {
+    if (!(frame.body() instanceof StreamFrame.Ack ack)) {
+      them.owesAck = true;
+      if (frame.body() instanceof StreamFrame.Pulse pulse && pulse.isProbe()) {
+        them.outdated = false;
+        startOver(them, false);
+      }
+    } else if (ack.tallies() != null) {
+      them.outdated = false;
+      startOver(them, numbersShowRollback(them, ack));
+    } else if (them.outdated || !them.timeliness.hasHeardLaterThan(frame.time())) {
+      them.owesAck |= !them.outdated; // it may have been upgraded while this was on its way
+      them.outdated = true;
+      them.tallies = false;
+      if (numbersShowRollback(them, ack)) {
+        startOver(them, true);
+      }
     }
   }
 
@@ -465,17 +499,15 @@ final class StreamState {
 
   private void discharge(PeerStreams them, StreamFrame.Ack ack) {
     them.acks++;
-    boolean rolledBack = showsRollback(them, ack);
-    if (rolledBack || showsReturnTo05(them, ack)) {
-      them.tallies = ack.tallies() != null;
+    Tallies theirs = requireNonNull(ack.tallies());
+    boolean current = ack.renewed() == them.outgoingRenewed;
+    boolean rolledBack = numbersShowRollback(them, ack) || (current && theirs.contradictOurs(them));
+    if (rolledBack || (current && theirs.showUnreadChecks(them))) {
       startOver(them, rolledBack);
       return;
     }
-    Tallies theirs = ack.tallies();
-    if (theirs != null) {
-      them.expect(theirs);
-    }
-    if (ack.renewed() != them.outgoingRenewed) {
+    them.expect(theirs);
+    if (!current) {
       return;
     }
     for (Transport.Channel channel : CHANNELS) {
@@ -496,10 +528,8 @@ final class StreamState {
    * Whether the other island has had what we have not written, or we lack a fragment that we
    * acknowledged.
    */
-  private static boolean showsRollback(PeerStreams them, StreamFrame.Ack ack) {
-    Tallies theirs = ack.tallies();
-    if (ack.renewed() == them.outgoingRenewed
-        && (ack.pulse() > them.pulses.sent || (theirs != null && theirs.contradictOurs(them)))) {
+  private static boolean numbersShowRollback(PeerStreams them, StreamFrame.Ack ack) {
+    if (ack.renewed() == them.outgoingRenewed && ack.pulse() > them.pulses.sent) {
       return true;
     }
     for (Transport.Channel channel : CHANNELS) {
@@ -512,19 +542,6 @@ final class StreamState {
     return false;
   }
 
-  /**
-   * Whether the other island runs 0.5 again and has taken checked messages, which that cannot read.
-   */
-  private static boolean showsReturnTo05(PeerStreams them, StreamFrame.Ack ack) {
-    return ack.tallies() == null
-        && CHANNELS.stream()
-            .anyMatch(
-                channel -> {
-                  Long first = them.on(channel).checkedFrom;
-                  return first != null && coversFrom(them, ack, channel, first);
-                });
-  }
-
   private static boolean coversFrom(
       PeerStreams them, StreamFrame.Ack ack, Transport.Channel channel, long first) {
     return ack.renewed() == them.outgoingRenewed
@@ -534,7 +551,7 @@ final class StreamState {
   /**
    * Our whole island has gone back in time unnoticed. Its fragment numbers would repeat and its
    * gaps never fill, so the streams start again as after a restore, and the feeds compare their
-   * heads. So they do, with no alarm, if it is the other island that has gone back to 0.5.
+   * heads. So they do, with no alarm, if it is the other island that has run 0.5.
    */
   private void startOver(PeerStreams them, boolean rolledBack) {
     if (rolledBack) {
@@ -648,6 +665,10 @@ final class StreamState {
 
   private void post(
       PeerStreams them, int priority, boolean awaited, long topic, StreamFrame.Body body) {
+    if (them.outdated && priority != ACK_PRIORITY) {
+      them.owesAck = true;
+      return;
+    }
     if (!hasKey(them)) {
       return;
     }

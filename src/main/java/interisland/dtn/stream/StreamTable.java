@@ -108,6 +108,11 @@ final class StreamTable {
         || (!them.sentTallies && them.channels.stream().anyMatch(each -> each.delivered > 0));
   }
 
+  boolean isOutdated(String island) {
+    PeerStreams them = all.get(island);
+    return them != null && them.outdated;
+  }
+
   long unacknowledged(String island, Transport.Channel channel) {
     PeerStreams them = all.get(island);
     return them == null ? 0 : them.on(channel).unacknowledged.size();

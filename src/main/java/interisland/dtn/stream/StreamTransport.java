@@ -199,7 +199,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public long room(String to, Channel channel) {
-    if (fullLinks.has(to, channel)) {
+    if (fullLinks.has(to, channel) || isOutdated(to)) {
       return 0;
     }
     Link link = linkTo(to, channel);
@@ -227,7 +227,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   @Override
   public Optional<String> way(String to, Channel channel) {
     Link link = linkTo(to, channel);
-    return link == null ? Optional.empty() : link.openWay(to, StreamState.priority(channel));
+    return link == null || isOutdated(to)
+        ? Optional.empty()
+        : link.openWay(to, StreamState.priority(channel));
   }
 
   /** Null unless this node sends, and more may be written on that channel. */
@@ -251,7 +253,15 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   @Override
+  public boolean isOutdated(String island) {
+    return correspondents.isOutdated(island);
+  }
+
+  @Override
   public boolean isCutOff(String island) {
+    if (isOutdated(island)) {
+      return true;
+    }
     Set<String> silent = custody.silent();
     long now = replica.clock().now();
     return !silent.isEmpty()

@@ -82,6 +82,12 @@ record Tallies(
             .allMatch(each -> them.on(each.getKey()).wasReadAs(each.getValue()));
   }
 
+  /** Whether the other island ran 0.5 when a checked message of ours reached it. */
+  boolean showUnreadChecks(PeerStreams them) {
+    return taken.entrySet().stream()
+        .anyMatch(each -> them.on(each.getKey()).wasReadUnchecked(each.getValue()));
+  }
+
   private static Map<Transport.Channel, Tally.Reading> readEach(ByteReader in) {
     int present = in.u8();
     Map<Transport.Channel, Tally.Reading> readings = none();

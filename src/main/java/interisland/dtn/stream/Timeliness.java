@@ -76,6 +76,11 @@ final class Timeliness {
     heard = new Pair(theirTime, replica.beginWait(), 0);
   }
 
+  /** Whether the other island's last packet was written after this time of its own. */
+  boolean hasHeardLaterThan(long theirTime) {
+    return heard != null && heard.time > theirTime;
+  }
+
   /** Both islands are being founded now, and elapsed time begins as mission time. */
   void foundedTogether(long now) {
     best = new Pair(now, now, 0);

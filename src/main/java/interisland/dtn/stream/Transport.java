@@ -145,7 +145,16 @@ public interface Transport {
     return new Routes(List.of());
   }
 
-  /** Whether every way to an island starts at a neighbour that is known to be silent. */
+  /**
+   * Whether an island's acknowledgements show that it runs 0.5. No message passes either way until
+   * it is upgraded, and the readers are then told that it has {@linkplain Reader#restarted
+   * restarted}. It is replicated.
+   */
+  default boolean isOutdated(String island) {
+    return false;
+  }
+
+  /** Whether an island is outdated, or every way to it starts at a neighbour that is silent. */
   default boolean isCutOff(String island) {
     return false;
   }

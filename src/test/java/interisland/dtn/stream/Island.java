@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class Island {
   static final int HEAD_BYTES = 10;
 
+  private static final int OPENING_CHECK_BYTES = 13;
+
   /** The size of a {@link Write} that is a pulse. */
   private static final int PULSE = -1;
 
@@ -173,6 +175,11 @@ final class Island {
       gateway.state.found(epoch, space.clock.now());
       gateway.reloadFromStore();
     }
+  }
+
+  /** The size of a stream's first message that, with its check, fills so many packets. */
+  static int filling(int packets) {
+    return packets * StreamState.PIECE_BYTES - OPENING_CHECK_BYTES;
   }
 
   static byte[] message(Transport.Channel channel, int number, int size) {

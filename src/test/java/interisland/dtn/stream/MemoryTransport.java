@@ -7,9 +7,11 @@ import interisland.cluster.state.LocalReplica;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -65,6 +67,9 @@ public final class MemoryTransport implements Transport {
 
   private record Waiting(long dueNanos, StreamMessage message) {}
 
+  /** The islands that are taken to run 0.5. Their messages still pass. */
+  public final Set<String> outdated = new HashSet<>();
+
   private final Network network;
   private final LocalReplica replica;
   private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
@@ -89,6 +94,11 @@ public final class MemoryTransport implements Transport {
             () -> other.readers.values().forEach(reader -> reader.restarted(island)));
       }
     }
+  }
+
+  @Override
+  public boolean isOutdated(String island) {
+    return outdated.contains(island);
   }
 
   private void deliver() {

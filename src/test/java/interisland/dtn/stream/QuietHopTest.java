@@ -77,7 +77,7 @@ class QuietHopTest {
     long firstLateSpare = 10 + 3; // after the first spare, and the report on an acknowledgement
     space.direction("a", "b").drop =
         () -> there.incrementAndGet() == lost || there.get() > firstLateSpare;
-    a.write("b", Channel.DELTA, 1, 10 * StreamState.PIECE_BYTES);
+    a.write("b", Channel.DELTA, 1, Island.filling(10));
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, 2 * SECOND)).isTrue();
   }
 

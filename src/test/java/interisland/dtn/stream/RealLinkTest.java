@@ -56,8 +56,8 @@ class RealLinkTest {
   @KnownBug("thinnest-link-is-offered-too-much")
   void evenTheThinnestIsOfferedUnderOneAndAHalfTimesThePayload() {
     open(PLANNED, 400, loss(0, 1).through(new Modem(9600, 1500)));
-    int messages = 36;
-    assertThat(deliver(messages)).isLessThan(14 * MINUTE);
+    int messages = 30;
+    assertThat(deliver(messages)).isLessThan(14 * MINUTE * messages / 36);
     assertThat(there.bytes + there.spareBytes)
         .as("thinnest-link-is-offered-too-much")
         .isLessThan(messages * 30_000L);

@@ -4,7 +4,6 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.codec.Cbor;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
@@ -64,9 +63,7 @@ class TallyTest {
 
   @Test
   void aStreamThatBeganInFormat5IsCheckedFromItsNextMessage() {
-    PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
-    old.on(Channel.REPLY).written = null;
-    goBackTo(Cbor.encode(old));
+    beginInFormat5();
     send(a, 4, 10);
     space.run(2 * MINUTE);
     assertThat(a.restarts("b")).isZero();
@@ -78,9 +75,7 @@ class TallyTest {
 
   @Test
   void thatMessageIsCheckedTooIfBothEndsBeganToHashWithIt() {
-    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
-    sender.on(Channel.REPLY).written = null;
-    goBackTo(Cbor.encode(sender));
+    beginInFormat5();
     changeReceiver(receiver -> receiver.on(Channel.REPLY).taken = null);
 
     forgetOneAndSendAnother();
@@ -90,9 +85,7 @@ class TallyTest {
 
   @Test
   void andIfTheyBeganApart() {
-    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
-    sender.on(Channel.REPLY).written = null;
-    goBackTo(Cbor.encode(sender));
+    beginInFormat5();
 
     forgetOneAndSendAnother();
     space.run(2 * MINUTE);
@@ -144,8 +137,8 @@ class TallyTest {
   }
 
   @Test
-  @KnownBug("joined-before-first-acknowledgement")
   void norIsOneJoinedThatWasWrittenBeforeTheReceiversVersionWasKnown() {
+    beginInFormat5();
     PeerStreams unaware = Cbor.decode(snapshot(), PeerStreams.class);
     unaware.tallies = false;
     goBackTo(Cbor.encode(unaware));
@@ -155,9 +148,7 @@ class TallyTest {
     space.run(2 * MINUTE);
 
     assertRestarted();
-    assertThat(read)
-        .as("joined-before-first-acknowledgement")
-        .allMatch(message -> message[0] == message[message.length - 1]);
+    assertThat(read).allMatch(message -> message[0] == message[message.length - 1]);
   }
 
   @Test
@@ -209,8 +200,8 @@ class TallyTest {
 
   @Test
   void anIdleIslandThatIsUpgradedAfterTheOtherChecksItsFirstMessage() {
+    beginInFormat5();
     PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
-    old.on(Channel.REPLY).written = null;
     old.on(Channel.REPLY).taken = null;
     old.tallies = false;
     old.sentTallies = false;
@@ -263,7 +254,16 @@ class TallyTest {
     assertThat(a.alarms.active()).extracting(Alarms.Alarm::kind).containsExactly("rolled-back");
   }
 
-  /** It covers a checked message, and has no tallies. */
+  /** Leaves the sender's stream as one whose messages so far had no checks. */
+  private void beginInFormat5() {
+    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
+    sender.on(Channel.REPLY).written = null;
+    sender.on(Channel.REPLY).checkedFrom = null;
+    goBackTo(Cbor.encode(sender));
+    changeReceiver(receiver -> receiver.on(Channel.REPLY).takesChecks = false);
+  }
+
+  /** It covers a checked message, and has no tallies. The neighbour's next one has them again. */
   private void hearAcknowledgementOf05() {
     send(a, 5, 10);
     space.run(2 * MINUTE);
@@ -272,9 +272,8 @@ class TallyTest {
     PeerStreams theirs = Cbor.decode(stored, PeerStreams.class);
     StreamFrame.Ack ack = StreamFrame.Ack.of(theirs);
     var old = new StreamFrame.Ack(ack.renewed(), ack.channels(), ack.settled(), ack.pulse(), null);
-    Run run =
-        new Run(
-            "b", 1, new StreamFrame(theirs.announcedEpoch(), theirs.theirEpoch, 0, old).toBytes());
+    var frame = new StreamFrame(theirs.announcedEpoch(), theirs.theirEpoch, space.clock.now(), old);
+    Run run = new Run("b", 1, frame.toBytes());
     var _ = a.transport().apply(new TransportCommand.Admit(0, List.of(run), List.of(), List.of()));
     space.run(2 * MINUTE);
   }

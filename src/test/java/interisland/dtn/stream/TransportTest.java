@@ -269,7 +269,7 @@ class TransportTest {
     Island b = new Island(space, "b");
     Orbiter relay = new Orbiter(space, "r");
     space.direction("r", "a").drop = () -> true;
-    a.write("b", Channel.DELTA, 1, 100 * StreamState.PIECE_BYTES);
+    a.write("b", Channel.DELTA, 1, Island.filling(100));
 
     space.run(3 * HOUR);
 
@@ -290,7 +290,7 @@ class TransportTest {
     Island b = new Island(space, "b");
     Island via = new Island(space, "via", 3, 1);
     space.direction("via", "a").drop = () -> true;
-    a.write("b", Channel.DELTA, 1, 100 * StreamState.PIECE_BYTES);
+    a.write("b", Channel.DELTA, 1, Island.filling(100));
 
     space.run(5 * MINUTE);
     via.gateways.get(1).reloadFromStore();
