@@ -736,7 +736,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: party, in: query, required: true, schema: {type: string}, description: "Its name."}
-        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave to this island."}
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave away."}
         - {name: local, in: query, schema: {type: boolean}, description: "Change only what this island knows."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
@@ -770,7 +770,7 @@ paths:
       security: [{token: []}]
       parameters:
         - {name: site, in: query, required: true, schema: {type: string}}
-        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave to this island."}
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: "Even if subscribers may then skip serials of a zone that it gave away."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -155,7 +155,12 @@ public final class DirectoryRoutes implements RouteGroup {
   private String removable(Call call, String parameter) {
     String party = call.required(parameter);
     if (!call.flag("accept_loss") && !call.flag("local")) {
-      check(() -> island.feeds().giving().requireDispensable(party));
+      try {
+        check(() -> island.feeds().retirement().requireDispensable(party));
+      } catch (Refusal needed) {
+        var _ = orders.give(new FeedCommand.AskGiver(party));
+        throw needed;
+      }
     }
     return party;
   }

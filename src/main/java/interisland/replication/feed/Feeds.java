@@ -30,6 +30,7 @@ import interisland.replication.feed.publish.Ancestry;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Publisher;
+import interisland.replication.feed.publish.Retirement;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Covering;
 import interisland.replication.feed.registry.EndedSessions;
@@ -582,6 +583,10 @@ public final class Feeds implements StateModule<FeedCommand> {
     return new EndedSessions(context, registry()).dismissedAt(island);
   }
 
+  public Retirement retirement() {
+    return new Retirement(context, registry());
+  }
+
   public Giving giving() {
     return new Giving(context, registry());
   }
@@ -678,6 +683,7 @@ public final class Feeds implements StateModule<FeedCommand> {
         hiding.follow(apex);
         return awaited;
       }
+      case FeedCommand.AskGiver(String island) -> retirement().askAgain(island);
       case FeedCommand.SendTails(String island) -> partings().sendTails(island);
       case FeedCommand.Spool spool -> spool(spool.message());
       case FeedCommand.Send send -> serving.send(registry().follow(send.origin()), send, Map.of());
@@ -720,6 +726,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     // must catch up now.
     publisher.finishEntry(registry().own());
     partings().review();
+    retirement().review();
     for (Feed feed : registry().takeChanged()) {
       if (!feed.own) {
         partings().noteWithdrawals();

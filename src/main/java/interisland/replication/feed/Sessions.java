@@ -10,6 +10,7 @@ import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
+import interisland.replication.feed.publish.Retirement;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.EndedSessions;
 import interisland.replication.feed.registry.LostHides;
@@ -243,6 +244,9 @@ final class Sessions implements Transport.Reader {
       case Control.AskServed question ->
           new HubQuestions(context, registry.get()).answer(from, question);
       case Control.Served answer -> new HubQuestions(context, registry.get()).hear(from, answer);
+      case Control.AskNeeded question ->
+          new Retirement(context, registry.get()).asked(from, question);
+      case Control.Needed answer -> registry.get().own().givers.hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->

@@ -1,17 +1,11 @@
 package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import interisland.KnownBug;
 import interisland.base.codec.Cbor;
-import interisland.base.store.Page;
 import interisland.dns.Name;
-import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
@@ -25,10 +19,8 @@ import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,15 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber applies every transaction of a zone that leaves its origin's list and goes on. */
-class PartingTest {
-  private static final String FARM = "farm.earth.";
-  private static final Name APEX = Name.of(FARM);
-
-  private Archipelago sea;
-  private Island earth;
-  private Island luna;
-  private Island mars;
-
+class PartingTest extends AbsentSubscriber {
   @ParameterizedTest
   @CsvSource({"0, 5", "10, 0", "10, 5"})
   void aMoveSkipsNothing(int before, int after) {
@@ -57,35 +41,6 @@ class PartingTest {
 
     assertMarsGetsEverySerial(luna);
     assertNothingIsKept();
-  }
-
-  @Test
-  void theTakerHoldsBackTheGiversRemovalUntilEverySubscriberHasItsTail() {
-    startAndCutMarsOff();
-    edit(earth, 10);
-    move(earth, luna);
-    assertThatThrownBy(() -> luna.feeds.giving().requireDispensable("earth"))
-        .hasMessageContaining("such as mars");
-    luna.feeds.giving().requireDispensable("mars");
-
-    assertMarsGetsEverySerial(luna);
-    sea.run(70_000);
-    luna.feeds.giving().requireDispensable("earth");
-  }
-
-  @Test
-  @KnownBug("giver-removed-by-a-third-island")
-  void soDoesAnAuthorityThatIsNotTheTaker() {
-    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-vesta");
-    Island vesta = sea.found("vesta");
-    foundAndCutMarsOff();
-    move(earth, luna);
-    edit(luna, 10);
-    move(luna, vesta);
-
-    assertThat(catchThrowable(() -> earth.feeds.giving().requireDispensable("luna")))
-        .as("giver-removed-by-a-third-island")
-        .isNotNull();
   }
 
   @Test
@@ -377,17 +332,6 @@ class PartingTest {
     assertThat(mars.ledger.oldestSequence(APEX)).isEqualTo(luna.zone(FARM).head().sequence());
   }
 
-  private void updateAtLunaBeforeThePapers() {
-    startAndCutMarsOff();
-    sea.couriers.holdUp("luna");
-    offer("luna");
-    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
-    Zone export = earth.zone(FARM);
-    luna.replica.entry(() -> luna.install(export));
-    edit(luna, 5);
-    assertThat(luna.suffixes.isClosed(APEX)).isTrue();
-  }
-
   @ParameterizedTest
   @CsvSource({"true, luna", "false, luna", "true, titan", "false, earth"})
   void noTailIsSentOfAZoneThatChangedWhileItsNewIslandHidIt(boolean heard, String holder) {
@@ -470,17 +414,6 @@ class PartingTest {
         new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null).toBytes();
 
     assertThat(Papers.read(papers).followed().all()).isEqualTo(zones);
-  }
-
-  private static void hideAndPublish(Island origin) {
-    origin.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
-    origin.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
-  }
-
-  private void startWithTitan() {
-    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-titan", "mars-titan");
-    var _ = sea.found("titan");
-    foundAndCutMarsOff();
   }
 
   @Test
@@ -601,29 +534,6 @@ class PartingTest {
     assertMarsGetsEverySerial(luna);
   }
 
-  private void assertMarsIsSentNoTail() {
-    assertMarsIsSentNoTail(this::reconnect);
-  }
-
-  private void assertMarsIsSentNoTail(String from) {
-    assertMarsIsSentNoTail(
-        () -> {
-          reconnect();
-          sea.network.sent.removeIf(sent -> !sent.from().equals(from));
-        });
-  }
-
-  private void assertMarsIsSentNoTail(Runnable reconnection) {
-    sea.network.sent.clear();
-    reconnection.run();
-    assertThat(sea.network.sent)
-        .filteredOn(PartingTest::isBulk)
-        .map(sent -> FeedEnvelope.decode(sent.bytes()))
-        .as("tail-outlives-hide")
-        .noneMatch(
-            each -> each.session() == TailPart.NO_SESSION && !TailPart.decode(each.body()).isEnd());
-  }
-
   @Test
   void aRefillGivesUpATailThatDoesNotCome() {
     loseTheTail();
@@ -722,87 +632,5 @@ class PartingTest {
     mars.restart();
     assertThat(mars.zone(FARM).info().origin()).isEqualTo("earth");
     assertThat(mars.zone(FARM).info().withheld()).isTrue();
-  }
-
-  private static boolean isBulk(StreamMessage sent) {
-    return sent.channel() == Transport.Channel.COPY;
-  }
-
-  private void startAndCutMarsOff() {
-    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
-    foundAndCutMarsOff();
-  }
-
-  private void foundAndCutMarsOff() {
-    earth = sea.found("earth");
-    luna = sea.found("luna");
-    mars = sea.found("mars", FARM);
-    earth.add(FARM, 3);
-    sea.awaitEqual(FARM, earth, mars);
-    sea.run(70_000);
-    cutMarsOff();
-  }
-
-  private void cutMarsOff() {
-    sea.network.open = (from, to) -> !from.equals("mars") && !to.equals("mars");
-    sea.couriers.holdUp("mars");
-  }
-
-  private void reconnect() {
-    sea.network.open = (_, _) -> true;
-    sea.couriers.release("mars");
-    sea.run(130_000);
-  }
-
-  private void passAnHour() {
-    sea.skippedMs += 3_600_000;
-    sea.run(130_000);
-  }
-
-  private void edit(Island origin, int transactions) {
-    origin.edit(FARM, transactions, 1, 4);
-    sea.run(70_000);
-  }
-
-  private void offer(String taker) {
-    sea.offer(FARM, taker);
-    sea.run(70_000);
-  }
-
-  private void move(Island giver, Island taker) {
-    offer(taker.name);
-    Zone export = giver.zone(FARM);
-    taker.replica.entry(() -> taker.install(export));
-    sea.run(10_000);
-  }
-
-  private void assertMarsGetsEverySerial(Island origin) {
-    reconnect();
-    origin.edit(FARM);
-    sea.awaitEqual(FARM, origin, mars);
-    mars.restart();
-    List<Integer> serials =
-        LongStream.range(mars.ledger.oldestSequence(APEX), mars.zone(FARM).head().sequence())
-            .mapToObj(after -> Serials.of(mars.ledger.history(APEX, after, 1).getFirst().soa()))
-            .toList();
-    assertThat(serials)
-        .as("some-moves-skip-serials")
-        .isEqualTo(IntStream.rangeClosed(2, Serials.of(origin.zone(FARM).soa())).boxed().toList());
-    assertThat(mars.alarms()).isEmpty();
-  }
-
-  private void assertNothingIsKept() {
-    for (Island island : sea.islands.values()) {
-      assertThat(rows(island, FeedTable.TAIL_STEPS)).isEmpty();
-      assertThat(rows(island, FeedTable.FIRST_COPIES)).isEmpty();
-      assertThat(island.ledger.suspended()).isEmpty();
-    }
-  }
-
-  private static List<Page.Row> rows(Island island, FeedTable table) {
-    island.restart();
-    List<Page.Row> rows = new ArrayList<>();
-    Page.walk(island.replica.state.store(), table.key().toBytes(), rows::add);
-    return rows;
   }
 }

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.federation.Federation;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.state.Counter;
 import interisland.replication.feed.state.DueReports;
@@ -13,6 +14,7 @@ import interisland.replication.feed.state.FeedRow;
 import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.state.Forks;
 import interisland.replication.feed.state.FormerSessions;
+import interisland.replication.feed.state.Givers;
 import interisland.replication.feed.state.IncomingList;
 import interisland.replication.feed.state.Inquiries;
 import interisland.replication.feed.state.Lanes;
@@ -77,6 +79,7 @@ public final class Feed {
   public final Inquiries inquiries;
   public final Tails tails;
   public final Followers followers;
+  public final Givers givers;
   public final ReplacedNames replacedNames;
   public final Refills refills;
   public final Failures failures;
@@ -108,6 +111,9 @@ public final class Feed {
   /** See {@link FirstVersion}. Not replicated. */
   public final SortedMap<Long, FirstVersion> firstVersions = new TreeMap<>();
 
+  /** The directory that {@link #givers} is known to agree with. Not replicated. */
+  public @Nullable Federation giversFoundIn;
+
   /** Stands for this feed in a cache, without keeping the feed alive. */
   final Object identity = new Object();
 
@@ -135,6 +141,7 @@ public final class Feed {
     inquiries = new Inquiries(row);
     tails = new Tails(row);
     followers = new Followers(row);
+    givers = new Givers(row);
     replacedNames = new ReplacedNames(row);
     refills = new Refills(row);
     failures = new Failures(row);

@@ -81,6 +81,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** Stops waiting for a zone that came with its suffix. Its names are then denied. */
   record GiveUp(Name apex) implements FeedCommand {}
 
+  /** Asks an island that is to be removed, once more, whether subscribers need its tails. */
+  record AskGiver(String island) implements FeedCommand {}
+
   /** The leader's: makes a heartbeat of our own zones. */
   record Heartbeat() implements FeedCommand {}
 

@@ -12,7 +12,6 @@ import interisland.origin.serial.LastShown;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
@@ -86,33 +85,6 @@ public record Giving(Context context, Registry registry) {
           ("this island was restored, and cannot give out %s yet. Add the site once `resume` has"
                   + " taken effect; `interisland status` shows what is awaited")
               .formatted(suffix));
-    }
-  }
-
-  /**
-   * Refuses the removal of an island whose zones have moved here, while a subscriber may still need
-   * their tails from it. It changes nothing.
-   */
-  public void requireDispensable(String giver) {
-    Feed own = requireNonNull(registry.feeds.get(context.island()));
-    for (Name apex : own.followers.zones()) {
-      Deed deed = registry.topology().deeds().of(apex);
-      List<String> behind =
-          own.followers.of(apex).stream()
-              .map(Unreported::answerer)
-              .filter(island -> !island.equals(giver) && registry.topology().isIsland(island))
-              .distinct()
-              .toList();
-      if (deed != null
-          && deed.giver().equals(giver)
-          && own.followers.first(apex) > 0
-          && !behind.isEmpty()) {
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            ("%s has moved here, but only %s has its earlier changes, and %d island(s) may lack some,"
-                    + " such as %s. Wait until they have been in reach, or let them skip those serials with --accept-loss")
-                .formatted(apex, giver, behind.size(), behind.getFirst()));
-      }
     }
   }
 

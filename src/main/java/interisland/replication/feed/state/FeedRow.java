@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.Seam;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
  *       {@link ReplacedNames};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
- *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers};
+ *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers}, {@link Givers};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
  * </ul>
  */
@@ -195,4 +196,10 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedMap<Name, List<Seam>> reachedSeams = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, Givers.Asked> giversAsked = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<String, Control.Needed> authoritiesTold = new TreeMap<>();
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A message that steers a session between a subscriber and its upstream. */
 public record Control(String origin, long session, Body body) {
@@ -50,6 +51,8 @@ public record Control(String origin, long session, Body body) {
   private static final int GO_ROUND = 38;
   private static final int ASK_SERVED = 44;
   private static final int SERVED = 45;
+  private static final int ASK_NEEDED = 56;
+  private static final int NEEDED = 57;
 
   public sealed interface Body {}
 
@@ -172,6 +175,24 @@ public record Control(String origin, long session, Body body) {
 
   /** The answer to an {@link AskServed}: islands, and the keys of hubs further out. */
   public record Served(String key, List<Place> places, List<String> islands) implements Body {}
+
+  /**
+   * From an authority, in no session: asks whether any island needs the receiver's tails.
+   *
+   * @param deeds the sum of the generations at which the suffixes that the receiver gave away last
+   *     changed hands. An answer that repeats it was made after those deeds
+   */
+  public record AskNeeded(long deeds) implements Body {}
+
+  /**
+   * The answer to an {@link AskNeeded}, which is sent again when it changes.
+   *
+   * @param lack one example, or null if no island needs a tail
+   */
+  public record Needed(long deeds, @Nullable Lack lack) implements Body {}
+
+  /** An island that may lack transactions which a zone had before it moved. */
+  public record Lack(Name apex, String island) {}
 
   /**
    * A sequence of a zone.
@@ -347,6 +368,13 @@ public record Control(String origin, long session, Body body) {
         table.varint(served.islands().size());
         served.islands().forEach(table::text);
       }
+      case AskNeeded asked -> table.u8(ASK_NEEDED).u64(asked.deeds());
+      case Needed(long deeds, Lack lack) -> {
+        table.u8(NEEDED).u64(deeds).u8(lack == null ? 0 : 1);
+        if (lack != null) {
+          table.sized(lack.apex().wire()).text(lack.island());
+        }
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -429,6 +457,10 @@ public record Control(String origin, long session, Body body) {
       case ASK_SERVED -> new AskServed(in.text(), places(in));
       case SERVED ->
           new Served(in.text(), places(in), Packing.list(in, MAX_CONFIRMATIONS, in::text));
+      case ASK_NEEDED -> new AskNeeded(in.u64());
+      case NEEDED ->
+          new Needed(
+              in.u64(), in.u8() == 0 ? null : new Lack(Name.fromWire(in.sized()), in.text()));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();
