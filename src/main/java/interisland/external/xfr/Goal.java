@@ -2,12 +2,10 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.ByteWriter;
-import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
-import java.nio.ByteBuffer;
+import interisland.zone.journal.Undo;
 import java.util.List;
 
 /**
@@ -29,9 +27,7 @@ final class Goal {
   }
 
   static long hash(Rr record) {
-    ByteWriter bytes = new ByteWriter();
-    record.essence().write(bytes);
-    return ByteBuffer.wrap(Sha256.of(bytes.toBytes())).getLong();
+    return Undo.hash(record);
   }
 
   /**

@@ -5,7 +5,6 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
-import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.move.Giving;
 import interisland.replication.feed.publish.CopyMaker;
 import interisland.replication.feed.publish.Crowding;
@@ -20,6 +19,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.SessionStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -123,7 +123,10 @@ final class Leader {
       List.copyOf(own.tails.due().keySet()).forEach(this::sendTails);
       if (reloaded) {
         reloaded = false;
-        own.followers.zones().forEach(apex -> FirstVersion.note(own, apex));
+        own.followers.zones().stream()
+            .map(own.catalog::get)
+            .filter(Objects::nonNull)
+            .forEach(listing -> own.firstCopiesDue.add(listing.id()));
       }
     }
   }

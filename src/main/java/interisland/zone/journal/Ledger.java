@@ -61,10 +61,9 @@ public interface Ledger {
      * A zone's head without what its records imply: most of the digest, and the chain of a history
      * that has no transaction yet. Whole hashes would outweigh a small zone.
      */
-    public static Head briefHead(Zone zone) {
-      Head head = zone.head();
+    public static Head briefHead(Name apex, Head head) {
       boolean implied =
-          Arrays.equals(head.chain(), Heads.firstChain(zone.apex(), head.epoch(), head.digest()));
+          Arrays.equals(head.chain(), Heads.firstChain(apex, head.epoch(), head.digest()));
       return new Head(
           head.epoch(),
           head.sequence(),

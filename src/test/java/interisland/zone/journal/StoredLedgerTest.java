@@ -367,7 +367,7 @@ class StoredLedgerTest {
     Island origin = new Island(model);
     Island replica = new Island(model);
     for (int chainBytes : new int[] {0, 32}) {
-      Head brief = Ledger.Copy.briefHead(origin.zone());
+      Head brief = Ledger.Copy.briefHead(origin.zone().apex(), origin.zone().head());
       assertThat(brief.chain()).hasSize(chainBytes);
       replica.ledger.install(model.build(replica.zones), INFO, brief);
       assertThat(replica.zone().head()).isEqualTo(origin.zone().head());

@@ -41,7 +41,7 @@ public final class Copies {
   private final StoredMap<Parts> staged;
   private final StoredMap<Kept> kept;
 
-  /** The copies of {@link FirstVersion}s, which no later copy replaces. */
+  /** The copies that followers start from, which no later copy replaces. */
   private final StoredMap<Kept> first;
 
   /** By folder, the staged copies that this node is building as they come. */

@@ -108,8 +108,8 @@ public final class Feed {
   /** Counts the transactions and copies that this node has taken, for alarms. Not replicated. */
   public long progress;
 
-  /** See {@link FirstVersion}. Not replicated. */
-  public final SortedMap<Long, FirstVersion> firstVersions = new TreeMap<>();
+  /** The zones whose followers may lack a first copy, for the leader. Not replicated. */
+  public final SortedSet<Long> firstCopiesDue = new TreeSet<>();
 
   /** The directory that {@link #givers} is known to agree with. Not replicated. */
   public @Nullable Federation giversFoundIn;
@@ -346,7 +346,6 @@ public final class Feed {
     Listing listing = followers.remove(apex, island) ? catalog.get(apex) : null;
     if (listing != null) {
       copies.endFirst(listing.id());
-      firstVersions.remove(listing.id());
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -207,6 +208,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     } else if (start != null && !context.suffixes().isClosed(apex)) {
       followers.set(
           apex, start.sequence(), islands, Strand.entering(zone.strand(), start.digest()));
+      followers.noteFirstAt(apex, OptionalLong.of(start.time()));
     }
   }
 

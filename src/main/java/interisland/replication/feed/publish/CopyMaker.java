@@ -1,14 +1,16 @@
 package interisland.replication.feed.publish;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.CommandSeries;
+import interisland.dns.Name;
 import interisland.replication.feed.model.Copies;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
-import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seal;
@@ -21,23 +23,32 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's making of sealed full copies of our own zones. It encodes in the background and
  * commits a part at a time, so that any node can then send the copy, to any number of subscribers.
- * One large zone and one batch of small ones are under way at once. The state loop owns it.
+ * One large zone and one batch of small ones are under way at once. A zone that has followers gets
+ * the copy of its first version before any other. The state loop owns it.
  */
 public final class CopyMaker {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyMaker.class);
   private static final int SMALL_ZONE_NAMES = 2000;
   private static final int NAMES_A_BATCH = 8000;
   private static final int ZONES_A_BATCH = 256;
@@ -50,18 +61,27 @@ public final class CopyMaker {
   /** One zone's encoding, which one background task at a time advances. */
   private static final class Encoding {
     private final long id;
-    private final Zone zone;
+    private final Head head;
     private final Stamp changed;
     private final long confirmedAt;
+
+    /** The version of that head, unless it has yet to be rewound. */
+    private Zone zone;
+
     private @Nullable Iterator<byte[]> parts;
     private byte[] hash = new byte[0];
     private int index;
 
-    Encoding(long id, Zone zone, Stamp changed, long confirmedAt) {
+    Encoding(long id, Zone zone, Head head, Stamp changed, long confirmedAt) {
       this.id = id;
+      this.head = head;
       this.zone = zone;
       this.changed = changed;
       this.confirmedAt = confirmedAt;
+    }
+
+    boolean needsRewinding() {
+      return head.sequence() < zone.head().sequence();
     }
 
     FeedMessage.Part next() {
@@ -76,10 +96,10 @@ public final class CopyMaker {
     }
 
     Ended end(FeedMessage.Part last) {
-      Head head = Ledger.Copy.briefHead(zone);
+      Head brief = Ledger.Copy.briefHead(zone.apex(), head);
       return new Ended(
-          new FeedMessage.CopyEnd(last, head, changed, confirmedAt, false),
-          Seal.copyLeaf(id, head, changed, confirmedAt, hash));
+          new FeedMessage.CopyEnd(last, brief, changed, confirmedAt, false),
+          Seal.copyLeaf(id, brief, changed, confirmedAt, hash));
     }
   }
 
@@ -90,6 +110,9 @@ public final class CopyMaker {
 
   /** The zones whose copies are being made, each with the sequence of its copy. */
   private final Map<Long, Long> underWay = new HashMap<>();
+
+  /** The zones that this node has failed to rewind. Their followers take a later copy. */
+  private final Set<Long> unrewound = new HashSet<>();
 
   private boolean smallBusy;
   private boolean largeBusy;
@@ -117,12 +140,14 @@ public final class CopyMaker {
       return;
     }
     if (!smallBusy) {
-      own.firstVersions.keySet().forEach(this::request);
+      own.firstCopiesDue.forEach(this::request);
+      own.firstCopiesDue.clear();
       List<Encoding> batch = new ArrayList<>();
       for (long names = 0;
           !small.isEmpty() && names < NAMES_A_BATCH && batch.size() < ZONES_A_BATCH; ) {
         Encoding encoding = begin(own, small.removeFirst());
-        if (encoding != null && encoding.zone.size() > SMALL_ZONE_NAMES) {
+        if (encoding != null
+            && (encoding.zone.size() > SMALL_ZONE_NAMES || encoding.needsRewinding())) {
           large.add(encoding.id);
         } else if (encoding != null) {
           batch.add(encoding);
@@ -140,19 +165,27 @@ public final class CopyMaker {
   private @Nullable Encoding begin(Feed own, long id) {
     Zone zone = own.held(id);
     if (zone == null || own.holdsBack(zone)) {
-      own.firstVersions.remove(id);
-      return null;
-    }
-    FirstVersion first = own.firstVersions.get(id);
-    if (first != null) {
-      return new Encoding(id, first.zone(), first.changed(), first.confirmedAt());
-    }
-    if (own.served().stream()
-        .noneMatch(subscriber -> Serving.lacksCopy(own, zone, id, subscriber.cursors.get(id)))) {
       return null;
     }
     Listing listing = own.catalog.require(id);
-    return new Encoding(id, zone, own.lastChange(listing), listing.trueAt(own.heartbeat.time()));
+    Name apex = zone.apex();
+    long first = own.copies.first(id) == null ? own.followers.first(apex) : Cursor.NONE;
+    OptionalLong firstAt = own.followers.firstAt(apex);
+    if (first != Cursor.NONE
+        && first < zone.head().sequence()
+        && first >= context.ledger().oldestSequence(apex)
+        && firstAt.isPresent()
+        && !unrewound.contains(id)) {
+      Head head = context.ledger().headAt(apex, first);
+      return new Encoding(id, zone, head, own.timeline.additionOf(id), firstAt.getAsLong());
+    }
+    if (first != zone.head().sequence()
+        && own.served().stream()
+            .noneMatch(each -> Serving.lacksCopy(own, zone, id, each.cursors.get(id)))) {
+      return null;
+    }
+    return new Encoding(
+        id, zone, zone.head(), own.lastChange(listing), listing.trueAt(own.heartbeat.time()));
   }
 
   private boolean start(Feed own, List<Encoding> batch, Runnable idle) {
@@ -160,10 +193,8 @@ public final class CopyMaker {
       return false;
     }
     List<Long> ids = batch.stream().map(encoding -> encoding.id).toList();
-    batch.forEach(encoding -> underWay.put(encoding.id, encoding.zone.head().sequence()));
-    spool(
-        own.epoch(),
-        new ArrayDeque<>(batch),
+    batch.forEach(encoding -> underWay.put(encoding.id, encoding.head.sequence()));
+    Consumer<Boolean> done =
         applied -> {
           ids.forEach(underWay::remove);
           // Any that are still owed, whatever became of these copies, are made again.
@@ -172,8 +203,45 @@ public final class CopyMaker {
           if (applied) {
             lead();
           }
-        });
+        };
+    long epoch = own.epoch();
+    if (batch.getFirst().needsRewinding()) {
+      rewind(own, batch.getFirst(), () -> spool(epoch, new ArrayDeque<>(batch), done), done);
+    } else {
+      spool(epoch, new ArrayDeque<>(batch), done);
+    }
     return true;
+  }
+
+  private void rewind(Feed own, Encoding encoding, Runnable then, Consumer<Boolean> done) {
+    BooleanSupplier isWanted =
+        () ->
+            leads()
+                && own.equals(ownFeed.get())
+                && own.held(encoding.id) != null
+                && own.followers.first(encoding.zone.apex()) != Cursor.NONE;
+    BiConsumer<Zone, @Nullable Throwable> rewound =
+        (zone, failure) -> {
+          if (failure == null) {
+            encoding.zone = zone;
+            then.run();
+            return;
+          }
+          if (isWanted.getAsBoolean()) {
+            unrewound.add(encoding.id);
+            LOG.warn(
+                "the first version of {} could not be made again, so subscribers that lack it may skip serials: {}",
+                encoding.zone.apex(),
+                Failures.cause(failure).getMessage());
+          }
+          done.accept(false);
+        };
+    var _ =
+        new Rewinding(context, encoding.zone, encoding.head, isWanted)
+            .run()
+            .whenComplete(
+                (zone, failure) ->
+                    context.replica().loop().execute(() -> rewound.accept(zone, failure)));
   }
 
   /** The callback hears whether every copy is stored, and this node still leads. */

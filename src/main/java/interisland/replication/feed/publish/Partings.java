@@ -6,8 +6,8 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Deeds;
 import interisland.federation.Party;
+import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FirstVersion;
 import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.state.Strand;
@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -149,15 +150,24 @@ public record Partings(Context context, Registry registry) {
       if (listing.shape().whole()
           && own.followers.first(apex) == Cursor.NONE
           && !own.followers.of(apex).isEmpty()) {
-        byte[] digest = requireNonNull(context.zone(apex)).head().digest();
+        Zone zone = requireNonNull(context.zone(apex));
         own.followers.set(
             apex,
             listing.sequence(),
             own.followers.of(apex),
-            Strand.entering(own.followers.strand(apex), digest));
-        FirstVersion.note(own, apex);
+            Strand.entering(own.followers.strand(apex), zone.head().digest()));
+        own.followers.noteFirstAt(
+            apex,
+            SerialGuard.isHeldBack(context.island(), zone)
+                ? OptionalLong.empty()
+                : OptionalLong.of(listing.trueAt(own.heartbeat.time())));
       }
-      registry.tenures.unopened.listed(own, listing);
+      if (!listing.hasMoved()) {
+        registry.tenures.unopened.forget(apex);
+      }
+      if (own.followers.first(apex) != Cursor.NONE) {
+        own.touched.add(listing.id());
+      }
     }
     noteWithdrawals();
     Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());

@@ -332,7 +332,7 @@ public final class Replicas {
     feed.copies.dropStaged(id);
     feed.copies.dropKept(id);
     feed.copies.dropFirst(id);
-    feed.firstVersions.remove(id);
+    feed.firstCopiesDue.remove(id);
     feed.ownList.forget(id);
     feed.reports.forget(id);
     feed.refills.end(id);

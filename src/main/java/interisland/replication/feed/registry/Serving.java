@@ -508,6 +508,9 @@ public final class Serving {
     }
     if (feed.followers.first(apex) != Cursor.NONE) {
       floor = Math.min(floor, feed.followers.first(apex));
+      if (feed.copies.first(id) == null) {
+        feed.firstCopiesDue.add(id);
+      }
     }
     Copies.Kept first = feed.copies.first(id);
     if (first != null && first.head().sequence() < context.ledger().oldestSequence(apex)) {

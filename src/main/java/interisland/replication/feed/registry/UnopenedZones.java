@@ -1,12 +1,7 @@
 package interisland.replication.feed.registry;
 
 import interisland.dns.Name;
-import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FirstVersion;
-import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +17,12 @@ public final class UnopenedZones {
 
   private final SortedMap<Name, Start> starts;
 
-  /** Not replicated, like the {@link FirstVersion} that each may become. */
-  private final Map<Name, Zone> versions = new HashMap<>();
-
   UnopenedZones(SortedMap<Name, Start> starts) {
     this.starts = starts;
   }
 
   void add(Zone zone, long time) {
     starts.put(zone.apex(), new Start(zone.head().sequence(), zone.head().digest(), time));
-    versions.put(zone.apex(), zone);
   }
 
   public @Nullable Start start(Name apex) {
@@ -44,22 +35,8 @@ public final class UnopenedZones {
     return Math.min(zone.head().sequence(), start == null ? Long.MAX_VALUE : start.sequence());
   }
 
-  public void listed(Feed own, Listing listing) {
-    Start start = starts.get(listing.apex());
-    if (start == null || listing.hasMoved()) {
-      return;
-    }
-    Zone added = versions.get(listing.apex());
-    if (added != null && own.followers.first(listing.apex()) == start.sequence()) {
-      own.firstVersions.put(
-          listing.id(), new FirstVersion(added, own.lastChange(listing), start.time()));
-    }
-    forget(listing.apex());
-  }
-
   public void forget(Name apex) {
     starts.remove(apex);
-    versions.remove(apex);
   }
 
   void forgetIf(Predicate<Name> chosen) {

@@ -4,6 +4,8 @@ import interisland.dns.Name;
 import interisland.replication.feed.wire.Cursor;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,12 @@ public final class Followers {
    *
    * @param first the sequence at which the zone was listed, or {@link Cursor#NONE} while it is not
    * @param strand null if the zone has yet to be listed, and nothing is known of its past
+   * @param firstAt see {@link #firstAt}. It is null in a row of 0.6, which gives the start of time
    */
-  public record Waiting(long first, SortedSet<String> islands, @Nullable Strand strand) {}
+  public record Waiting(
+      long first, SortedSet<String> islands, @Nullable Strand strand, @Nullable Long firstAt) {}
+
+  private static final long NEVER = -1;
 
   private final FeedRow row;
 
@@ -47,6 +53,18 @@ public final class Followers {
     return waiting == null ? null : waiting.strand();
   }
 
+  /** When the first version was the newest. It is empty if that version must not be shown. */
+  public OptionalLong firstAt(Name apex) {
+    Waiting waiting = row.followers.get(apex);
+    long time = waiting == null ? NEVER : Objects.requireNonNullElse(waiting.firstAt(), 0L);
+    return time == NEVER ? OptionalLong.empty() : OptionalLong.of(time);
+  }
+
+  public void noteFirstAt(Name apex, OptionalLong time) {
+    row.followers.computeIfPresent(
+        apex, (_, old) -> new Waiting(old.first, old.islands, old.strand, time.orElse(NEVER)));
+  }
+
   /** Keeps the zone's strand. */
   public void set(Name apex, long first, Collection<String> islands) {
     set(apex, first, islands, strand(apex));
@@ -56,7 +74,8 @@ public final class Followers {
     if (islands.isEmpty()) {
       row.followers.remove(apex);
     } else {
-      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands), strand));
+      long firstAt = firstAt(apex).orElse(NEVER);
+      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands), strand, firstAt));
     }
   }
 

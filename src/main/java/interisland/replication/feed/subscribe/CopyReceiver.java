@@ -193,7 +193,6 @@ final class CopyReceiver {
                 feed.copies.keep(id, end.head(), end.changed(), end.confirmedAt(), place);
                 if (first) {
                   feed.copies.keepAsFirst(id);
-                  feed.firstVersions.remove(id);
                 }
               } else {
                 feed.copies.dropStaged(id);
