@@ -78,7 +78,7 @@ paths:
       x-access: networks
       parameters:
         - {name: after, in: query, schema: {type: integer}, description: "The last seq already read; 0 by default."}
-        - {name: epoch, in: query, schema: {type: integer}, description: "That of the reader's last reply. Readers that share an inbox need it to notice a restore."}
+        - {name: epoch, in: query, schema: {type: integer}, description: "That of the reader's last reply. It lets the island notice answers that a restore or a rollback has lost."}
         - {name: wait_s, in: query, schema: {type: number}, description: "How long to wait for an answer, up to 300."}
         - {name: Requester, in: header, schema: {type: string, maxLength: 256}, description: "A secret that names an inbox, in place of the client's address."}
       responses:
@@ -91,6 +91,7 @@ paths:
                 properties:
                   answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
                   epoch: {type: integer}
+                  expired_through: {type: integer, description: "The last seq that was dropped for room, if it is above after."}
         "409":
           description: "The island was restored, or went back in time. Read on with this after and epoch."
           content:

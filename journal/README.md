@@ -85,6 +85,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [overload-of-misses](overload-of-misses.md) | bounding the misses that wait by their wait |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
 | [inboxes-after-a-restore](inboxes-after-a-restore.md) | one refusal, and an epoch for readers that share an inbox |
+| [inbox-epochs](inbox-epochs.md) | an epoch for each leader, so that no rollback skips a reader's answers |
+| [answers-dropped-for-room](answers-dropped-for-room.md) | why age alone no longer deletes an answer |
 | [answered-tickets](answered-tickets.md) | keeping a ticket answered, and inboxes after a restore |
 | [floods](floods.md) | floods of misses |
 | [turns](turns.md) | whose request goes first, and when a reply is expected |

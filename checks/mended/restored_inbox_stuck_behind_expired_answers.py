@@ -1,4 +1,4 @@
-"""Input: A client has had two answers in its inbox. They expire after their 30 days, and the island is later restored
+"""Input: A client has had two answers in its inbox. They are dropped after 30 days, as the disk is small, and the island is later restored
 from a backup. The client, which has not kept its place, misses five new names and reads its inbox from 0, always passing
 the last seq that it got. With `--control`, the 30 days do not pass.
 Fault: The read asks the store for as many rows as the inbox had before the restore. Those have expired, so it gets the
@@ -7,12 +7,17 @@ the numbers are given, so the other answers never appear.
 Right: Each of the five answers appears exactly once, under numbers that are positive and have no gaps.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
+from contextlib import ExitStack
 
-from lab import *
+from lab import *  # first, since rig leaves the checkout's folder
+import rig
 
 control = sys.argv[1:] == ["--control"]
 
-with scratch() as f:
+with scratch() as top, ExitStack() as mounted:
+    f = top / "small"
+    rig.must(f"mkdir {f}; mount -t tmpfs -o size=1000M none {f}")
+    mounted.callback(rig.sh, f"umount -l {f}")
     islands = {
         "earth": island("earth.", [write_zone(f, "earth.", "* A 10.0.0.1")], nodes=1),
         "tharsis": island("tharsis.", [], nodes=1),

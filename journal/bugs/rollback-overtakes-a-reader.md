@@ -1,6 +1,6 @@
 # New answers overtook an inbox's reader after a rollback
 
-**Mended where another island shows the rollback.** Script: `second_rollback_stops_a_link`. It has no id. It was left by [an earlier fix](rollback_skips_later_inbox_answers.md), whose script is `rollback_skips_later_inbox_answers`.
+**Mended where another island shows the rollback,** and [since 0.7 for every rollback of disks](../inbox-epochs.md) if the reader sends `epoch`. Script: `second_rollback_stops_a_link`. It has no id. It was left by [an earlier fix](rollback_skips_later_inbox_answers.md), whose script is `rollback_skips_later_inbox_answers`.
 
 **How it showed.** A reader was at 3, and its island's disks went back to 1. Four new answers came before its next call. It got 200, and never saw two of them. A reader without `epoch` missed them even if it called in time.
 

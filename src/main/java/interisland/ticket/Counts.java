@@ -96,8 +96,8 @@ final class Counts {
   }
 
   /** The same after a rollback. */
-  void wentBack(long time) {
-    numbers.wentBack(time);
+  void wentBack(long time, long elapsed) {
+    numbers.wentBack(time, elapsed);
     startSweepsOver();
   }
 

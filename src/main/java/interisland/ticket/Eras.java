@@ -14,11 +14,13 @@ final class Eras {
 
   private final StateContext replica;
   private final TicketStore ticketStore;
+  private final InboxEpochs epochs;
   private Era era;
 
-  Eras(StateContext replica, TicketStore ticketStore) {
+  Eras(StateContext replica, TicketStore ticketStore, InboxEpochs epochs) {
     this.replica = replica;
     this.ticketStore = ticketStore;
+    this.epochs = epochs;
     era = read(replica.store());
   }
 
@@ -69,6 +71,8 @@ final class Eras {
     if (secret != null) {
       ticketStore.ids.renew(secret, ticketStore.issued() + 1);
     }
+    // A backup waits for a new era.
+    epochs.setLandmark();
     save(new Era(replica.epoch(), era.number() + 1, replica.elapsed(), voters, null));
   }
 

@@ -43,9 +43,22 @@ final class InboxNumbers {
    * @param after the place before the first to give
    * @param through the last place that has a number so far
    * @param resumes whether the reader must {@link #resume} the open run, once it gets there
-   * @param epoch that of the newest run with numbers, for the reader to send back
+   * @param epoch for the reader to send back
    */
   record Start(long after, long through, boolean resumes, long epoch) {}
+
+  /**
+   * What {@link InboxEpochs} knows of a read.
+   *
+   * @param shared the last place that the reader may have had, if its epoch has ended
+   * @param newest the newest epoch, or 0 if none has a name yet
+   */
+  record History(OptionalLong shared, long newest) {
+    /** Until an epoch has a name, that of a run's restore stands in. */
+    long epochOr(long restore) {
+      return newest == 0 ? restore : newest;
+    }
+  }
 
   final ReaderPlaces readers;
   private final Store store;
@@ -53,6 +66,9 @@ final class InboxNumbers {
 
   /** What {@link #restore} became when a rollback was last found, or 0. Earlier runs are void. */
   private long rollback;
+
+  /** The elapsed time at which that rollback was found. */
+  private long rollbackFoundAt;
 
   /** The highest seq of any inbox forgotten since the last restore. {@link Counts} stores it. */
   long highestForgotten;
@@ -65,22 +81,29 @@ final class InboxNumbers {
       ByteReader in = new ByteReader(restored);
       restore = in.varint();
       rollback = in.remaining() == 0 ? 0 : in.varint();
+      rollbackFoundAt = in.remaining() == 0 ? 0 : in.varint();
     }
   }
 
   void restored(long epoch) {
     restore = rollback == 0 ? epoch : Math.max(epoch, restore + 1);
     ByteWriter row = new ByteWriter().varint(restore);
-    store.put(RESTORED, (rollback == 0 ? row : row.varint(rollback)).toBytes());
+    store.put(
+        RESTORED, (rollback == 0 ? row : row.varint(rollback).varint(rollbackFoundAt)).toBytes());
   }
 
   /**
    * The island has gone back to a moment that it does not know, so any seq may have stood for
    * another answer. The numbers get an epoch of their own, which is the present time.
    */
-  void wentBack(long time) {
+  void wentBack(long time, long elapsed) {
+    rollbackFoundAt = elapsed;
     rollback = Math.max(time, restore + 1);
     restored(rollback);
+  }
+
+  boolean hasFoundRollbackSince(long elapsed) {
+    return rollbackFoundAt > 0 && rollbackFoundAt >= elapsed;
   }
 
   /** Notes that an inbox has grown to this place. */
@@ -106,32 +129,39 @@ final class InboxNumbers {
 
   /**
    * Where to read an inbox of this size for a reader that has had this seq. It refuses a seq that a
-   * restore may have given to another answer.
+   * restore or a rollback may have given to another answer.
    *
    * @param epoch what the reader was told with that seq, if it says
    */
-  Start start(byte[] inbox, long size, long after, OptionalLong epoch) {
+  Start start(byte[] inbox, long size, long after, OptionalLong epoch, History history) {
     List<Run> runs = runs(inbox);
     List<Numbered> numbered = numbered(runs, size);
     Numbered newest = numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast();
     boolean open = size > 0 && runs.getLast().lead == OPEN;
     if (newest.last == 0 && after <= highestForgotten) {
-      return new Start(0, 0, open, after == 0 ? 0 : restore);
+      return new Start(0, 0, open, history.epochOr(after == 0 ? 0 : restore));
     }
-    if (epoch.isPresent() && epoch.getAsLong() != newest.run.restore) {
+    boolean named = epoch.stream().anyMatch(InboxEpochs::isNamed);
+    Numbered known = null;
+    if (epoch.isPresent() && !named && epoch.getAsLong() != newest.run.restore) {
       // An epoch that this inbox never had is of a history whose beginning is unknown.
-      requireWithin(
+      known =
           numbered.stream()
               .filter(each -> each.run.restore == epoch.getAsLong())
               .findFirst()
-              .orElse(Numbered.NOTHING),
-          after);
-    } else if (restore != 0 && after > newest.lastSeq()) {
+              .orElse(Numbered.NOTHING);
+    } else if (history.shared.isPresent()) {
+      known = newest;
+    } else if (!named && restore != 0 && after > newest.lastSeq()) {
       // Once this restore's answers have been read, such a seq may be from any earlier history.
-      requireWithin(open || newest.run.restore != restore ? newest : Numbered.NOTHING, after);
-    } else if (epoch.isPresent() && !open && after > Math.max(newest.lastSeq(), highestForgotten)) {
-      // The island's disks went back, to a moment that is not known.
-      requireWithin(Numbered.NOTHING, after);
+      known = open || newest.run.restore != restore ? newest : Numbered.NOTHING;
+    } else if (epoch.isPresent() && after > Math.max(newest.lastSeq(), highestForgotten)) {
+      // The island went back with no new leader, to a moment that is not known.
+      known = Numbered.NOTHING;
+    }
+    if (known != null) {
+      long shared = history.shared.orElse(size);
+      requireWithin(shared < known.last ? upTo(numbered, shared) : known, after, history);
     }
     long from =
         numbered.stream()
@@ -139,7 +169,14 @@ final class InboxNumbers {
             .mapToLong(each -> Math.max(each.run.first - 1, after - each.run.lead))
             .findFirst()
             .orElse(newest.last);
-    return new Start(from, newest.last, open && mayResume(runs, after), newest.run.restore);
+    return new Start(
+        from, newest.last, open && mayResume(runs, after), history.epochOr(newest.run.restore));
+  }
+
+  /** The run that has a place, as far as that place. The first run has the place 0. */
+  private static Numbered upTo(List<Numbered> numbered, long place) {
+    return new Numbered(
+        numbered.stream().filter(each -> place <= each.last).findFirst().orElseThrow().run, place);
   }
 
   /**
@@ -159,11 +196,11 @@ final class InboxNumbers {
    * Refuses a seq past the backup's end at which no reader is known to be. It is for an inbox with
    * a {@link #firstReused} place.
    */
-  void requireReaderAt(byte[] inbox, long size, long after) {
+  void requireReaderAt(byte[] inbox, long size, long after, History history) {
     List<Numbered> numbered = numbered(runs(inbox), size);
     Run reused = numbered.removeLast().run;
     if (after >= reused.first + reused.lead && !readers.hasReaderAt(inbox, after)) {
-      requireWithin(numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast(), after);
+      requireWithin(numbered.isEmpty() ? Numbered.NOTHING : numbered.getLast(), after, history);
     }
   }
 
@@ -176,13 +213,13 @@ final class InboxNumbers {
     return numbered;
   }
 
-  private static void requireWithin(Numbered known, long after) {
+  private static void requireWithin(Numbered known, long after, History history) {
     if (after > known.lastSeq()) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           "the island was restored, or went back in time, and numbers above %1$d now stand for other answers: read on with after=%1$d"
               .formatted(known.lastSeq()),
-          Map.of("after", known.lastSeq(), "epoch", known.run.restore));
+          Map.of("after", known.lastSeq(), "epoch", history.epochOr(known.run.restore)));
     }
   }
 

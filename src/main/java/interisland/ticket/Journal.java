@@ -141,7 +141,7 @@ public final class Journal {
     outbox = new Outbox(ports.network, ports.addresses, loop);
     folds = new Gathering(MAX_FOLD_PAUSE_MS, loop.nanos());
     issuers.put(ports.run, own);
-    tickets.attach(this, built);
+    tickets.attach(this, built, ports.disk);
   }
 
   public void start() {

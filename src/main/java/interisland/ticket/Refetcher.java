@@ -13,7 +13,8 @@ import java.util.List;
  * A leader's walk over the answered tickets, for those that need a name which is not held: an alias
  * has moved, or a zone has been replaced or is no longer held whole. It asks for that name while
  * the link may still be open, so that the answer is there when the ticket is read. It rests while
- * no zone changes. The state loop owns it.
+ * no zone changes. It passes over answers of over 30 days, which would keep their names held for
+ * good. The state loop owns it.
  */
 final class Refetcher {
   /** About a millisecond's work, which comes to a million tickets in seven minutes. */
@@ -61,6 +62,7 @@ final class Refetcher {
         return;
       }
       viewOfLastWalk = view;
+      next = store.firstAnswerSince(replica.elapsed() - Tickets.KEEP_ANSWERED_MS);
     }
     List<Ticket> tickets = store.answered(next, TICKETS_AT_ONCE);
     long unpinned = store.unpinnedThrough();

@@ -50,8 +50,8 @@ public sealed interface TicketCommand extends Command<List<TicketCommand.Issued>
    */
   record Unpin() implements TicketCommand {}
 
-  /** Discards some of the tickets that were answered long ago. */
-  record Expire() implements TicketCommand {}
+  /** Discards some of the tickets that were answered long ago, while more than so many are kept. */
+  record Expire(long keep) implements TicketCommand {}
 
   /** Looks at some of the counts of addresses and inboxes, to forget the idle ones. */
   record Sweep() implements TicketCommand {}

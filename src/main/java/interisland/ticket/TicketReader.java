@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Where tickets are collected. A read first passes the fence, so it sees every answer that any node
@@ -56,8 +57,12 @@ public final class TicketReader {
    */
   public record Place(long after, OptionalLong epoch) {}
 
-  /** A part of an inbox, and the epoch of its numbers. */
-  public record InboxPage(List<Slip> slips, Zones zones, long epoch) {}
+  /**
+   * A part of an inbox, and the epoch of its numbers.
+   *
+   * @param expiredThrough the last seq that it passes over because the answer was dropped, or 0
+   */
+  public record InboxPage(List<Slip> slips, Zones zones, long epoch, long expiredThrough) {}
 
   private final Tickets tickets;
   private final StateContext replica;
@@ -162,7 +167,7 @@ public final class TicketReader {
     if (ticket == null) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
-          "no such ticket on this island; an answered one is kept for 30 days");
+          "no such ticket on this island; an answered one may be dropped for room after 30 days");
     }
     return ticket;
   }
@@ -186,11 +191,12 @@ public final class TicketReader {
   private CompletableFuture<InboxPage> poll(
       byte[] inbox, Place place, long deadline, BooleanSupplier wanted) {
     Counts counts = ticketStore().counts;
-    InboxNumbers.Start start =
-        counts.numbers.start(inbox, counts.inboxSize(inbox), place.after, place.epoch);
+    long size = counts.inboxSize(inbox);
+    InboxNumbers.History history = history(inbox, size, place);
+    InboxNumbers.Start start = counts.numbers.start(inbox, size, place.after, place.epoch, history);
     boolean followed = place.epoch.isEmpty() && reusesNumbers(inbox);
     if (followed) {
-      counts.numbers.requireReaderAt(inbox, counts.inboxSize(inbox), place.after);
+      counts.numbers.requireReaderAt(inbox, size, place.after, history);
     }
     List<Slip> page =
         ticketStore().inbox(inbox, start.after(), start.through(), MAX_PAGE).stream()
@@ -201,13 +207,21 @@ public final class TicketReader {
           .propose(new TicketCommand.Resume(inbox, place.after))
           .thenComposeAsync(_ -> poll(inbox, place, deadline, wanted), replica.loop());
     }
+    long expired = expiredThrough(inbox, start);
+    // A reader that gets nothing keeps its epoch, so a rollback of later answers leaves it alone.
+    long epoch =
+        page.isEmpty() && place.epoch.stream().anyMatch(InboxEpochs::isNamed)
+            ? place.epoch.getAsLong()
+            : start.epoch();
+    Supplier<CompletableFuture<InboxPage>> delivery =
+        () -> withZones(page).thenApply(found -> new InboxPage(page, found.zones, epoch, expired));
     if (followed) {
       long through = page.isEmpty() ? place.after : page.getLast().seq();
       if (counts.numbers.readers.isNews(inbox, place.after, through)) {
         return replica
             .propose(new TicketCommand.Read(inbox, place.after, through))
             .thenComposeAsync(
-                _ -> page.isEmpty() ? poll(inbox, place, deadline, wanted) : deliver(page, start),
+                _ -> page.isEmpty() ? poll(inbox, place, deadline, wanted) : delivery.get(),
                 replica.loop());
       }
     }
@@ -217,22 +231,42 @@ public final class TicketReader {
             .watchers
             .watch(inbox, leftMs, wanted)
             .thenCompose(_ -> poll(inbox, place, deadline, wanted))
-        : deliver(page, start);
+        : delivery.get();
+  }
+
+  private InboxNumbers.History history(byte[] inbox, long size, Place place) {
+    InboxEpochs epochs = tickets.epochs();
+    OptionalLong answers =
+        place.epoch.isPresent() ? epochs.shared(place.epoch.getAsLong()) : OptionalLong.empty();
+    return new InboxNumbers.History(
+        answers.stream().map(count -> ticketStore().lastBefore(inbox, count, size)).findAny(),
+        epochs.newest());
+  }
+
+  private long expiredThrough(byte[] inbox, InboxNumbers.Start start) {
+    TicketStore ticketStore = ticketStore();
+    if (start.after() >= start.through()
+        || ticketStore.answerAt(inbox, start.after() + 1) != null) {
+      return 0;
+    }
+    long last = ticketStore.lastBefore(inbox, 0, start.through());
+    return ticketStore.counts.numbers.seq(inbox, last).orElseThrow();
   }
 
   /**
-   * Whether a seq may stand for an answer that a restore lost. Once the first answer since then has
-   * expired, a reader from before it has been away too long to get every answer.
+   * Whether a reader with no epoch may still call with a seq from a lost history. That is allowed
+   * 30 days, since every page costs a write meanwhile.
    */
   private boolean reusesNumbers(byte[] inbox) {
     TicketStore ticketStore = ticketStore();
-    return ticketStore.counts.numbers.firstReused(inbox).stream()
-        .anyMatch(first -> ticketStore.answerAt(inbox, first) != null);
-  }
-
-  private CompletableFuture<InboxPage> deliver(List<Slip> page, InboxNumbers.Start start) {
-    return withZones(page)
-        .thenApply(found -> new InboxPage(found.slips, found.zones, start.epoch()));
+    InboxNumbers numbers = ticketStore.counts.numbers;
+    OptionalLong first = numbers.firstReused(inbox);
+    if (first.isEmpty()) {
+      return false;
+    }
+    long since = replica.clock().elapsed() - Tickets.KEEP_ANSWERED_MS;
+    Ticket answer = ticketStore.answerAt(inbox, first.getAsLong());
+    return numbers.hasFoundRollbackSince(since) || (answer != null && answer.answeredAt() >= since);
   }
 
   /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,15 @@ final class TicketStore {
 
   long open() {
     return open;
+  }
+
+  /** How many answers were ever given. */
+  long answers() {
+    return answered.end();
+  }
+
+  long keptAnswers() {
+    return answered.end() - expired;
   }
 
   boolean holdsAnswer(byte[] inbox) {
@@ -215,7 +225,7 @@ final class TicketStore {
     for (long seq = after; seq < through && page.size() < limit; ) {
       Ticket ticket = answerAt(inbox, ++seq);
       if (ticket == null) {
-        seq = lastExpired(inbox, seq, through);
+        seq = lastBefore(inbox, 0, through);
       } else {
         page.add(ticket);
       }
@@ -224,20 +234,31 @@ final class TicketStore {
   }
 
   /**
-   * The inbox's last expired place. The oldest go first, so it searches by halves from one that is
-   * known to have expired.
+   * The last of an inbox's places, up to a given one, whose answer has expired or is among the
+   * first so many of the island's. It is 0 if there is none.
    */
-  private long lastExpired(byte[] inbox, long known, long through) {
-    long gone = known;
-    for (long kept = through + 1; kept - gone > 1; ) {
-      long middle = (gone + kept) >>> 1;
-      if (answerAt(inbox, middle) == null) {
-        gone = middle;
+  long lastBefore(byte[] inbox, long answers, long through) {
+    return lastThat(
+        0,
+        through,
+        seq -> {
+          Ticket ticket = answerAt(inbox, seq);
+          return ticket == null || ticket.place() < answers;
+        });
+  }
+
+  /** Searches by halves. The test holds for the first, and never again once it has failed. */
+  private static long lastThat(long first, long last, LongPredicate test) {
+    long holds = first;
+    // The last is tried first, as it is usually the one.
+    for (long fails = last + 1, next = last; next > holds; next = (holds + fails) >> 1) {
+      if (test.test(next)) {
+        holds = next;
       } else {
-        kept = middle;
+        fails = next;
       }
     }
-    return gone;
+    return holds;
   }
 
   @Nullable Ticket answerAt(byte[] inbox, long seq) {
@@ -302,6 +323,15 @@ final class TicketStore {
             .flatMapToLong(apex -> LongStream.of(ids.hash(apex.wire()), tags.below(apex)))
             .toArray();
     return waiting.findPages(hashes, from, limit);
+  }
+
+  /** The place of the first ticket that was answered at this time or later, and is kept. */
+  long firstAnswerSince(long time) {
+    return lastThat(
+            expired - 1,
+            answered.end() - 1,
+            place -> requireNonNull(get(answered, place)).answeredAt() < time)
+        + 1;
   }
 
   /** The first answered tickets from a place on. */

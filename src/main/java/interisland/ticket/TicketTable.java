@@ -48,7 +48,11 @@ enum TicketTable {
   /** Name, to the number of a ticket; see {@link LateTickets}. */
   LATE_TICKETS(26),
   /** By number, the pending tickets that were asked for again; see {@link LateTickets}. */
-  REPEATED_TICKETS(27);
+  REPEATED_TICKETS(27),
+  /** An ended epoch or a landmark, to the answers before its end; see {@link InboxEpochs}. */
+  EPOCHS(28),
+  /** The newest of those. */
+  PRESENT_EPOCH(29);
 
   private final int code;
 

@@ -46,6 +46,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** Names held or awaited on demand. This many take up to about 2 GiB of memory. */
   public static final long DEFAULT_NAME_LIMIT = 30_000_000;
 
+  /** No answer is dropped sooner; see {@link AnswerExpiry}. */
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
   /**
@@ -59,13 +60,13 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** Enough for the names of one full reply. */
   private static final int SLICES_A_RELEASE = 2;
 
-  private static final int EXPIRE_AT_ONCE = 256;
   private static final byte[] SETTINGS = TicketTable.SETTINGS.key().toBytes();
 
   private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
 
   /** What is rebuilt whenever the store is replaced. */
-  private record Loaded(TicketStore ticketStore, Eras eras, Resolution resolution) {}
+  private record Loaded(
+      TicketStore ticketStore, InboxEpochs epochs, Eras eras, Resolution resolution) {}
 
   final StateContext replica;
   final Standing standing;
@@ -73,6 +74,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   final InboxWatchers watchers;
   final Repeats repeats;
   final Turnover turnover;
+  final AnswerExpiry expiry;
   final Refusals refusals = new Refusals();
   private final Audit audit;
   private final Refetcher refetcher;
@@ -95,6 +97,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     watchers = new InboxWatchers(replica.loop());
     repeats = new Repeats(replica);
     turnover = new Turnover(this);
+    expiry = new AnswerExpiry(this);
     audit = new Audit(replica, partials);
     refetcher = new Refetcher(replica, partials);
     chore = new LeaderTask(replica, this::due);
@@ -112,11 +115,13 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** At a restore, once the new epoch has begun. Readers may have had answers that it lacks. */
   public void restored() {
     ticketStore().counts.restored(replica.epoch());
+    epochs().end();
   }
 
   /** Another island has shown that ours went back in time. Readers may be past newer answers. */
   public void wentBack() {
-    ticketStore().counts.wentBack(replica.time());
+    ticketStore().counts.wentBack(replica.time(), replica.elapsed());
+    epochs().voidAll();
     watchers.wakeAll();
   }
 
@@ -150,10 +155,11 @@ public final class Tickets implements StateModule<TicketCommand> {
         : standing.propose(new TicketCommand.Issue(applications, replica.log().diskNearlyFull()));
   }
 
-  void attach(Journal own, Supplier<View> built) {
+  void attach(Journal own, Supplier<View> built, Disk disk) {
     journal = own;
     this.built = built;
     turnover.watch(built);
+    expiry.start(disk::freeBytes);
   }
 
   /** Any thread may call, once a lookup has missed. */
@@ -222,6 +228,10 @@ public final class Tickets implements StateModule<TicketCommand> {
     return loaded().ticketStore;
   }
 
+  InboxEpochs epochs() {
+    return loaded().epochs;
+  }
+
   private Loaded loaded() {
     return requireNonNull(loaded, "the tickets were neither founded nor loaded");
   }
@@ -262,7 +272,8 @@ public final class Tickets implements StateModule<TicketCommand> {
     nameLimit = settings.nameLimit;
     TicketStore ticketStore = new TicketStore(replica.store(), settings.secret);
     Resolution resolution = new Resolution(replica, partials, ticketStore, this::delivered);
-    loaded = new Loaded(ticketStore, new Eras(replica, ticketStore), resolution);
+    InboxEpochs epochs = new InboxEpochs(replica, ticketStore::answers);
+    loaded = new Loaded(ticketStore, epochs, new Eras(replica, ticketStore, epochs), resolution);
     repeats.clear();
     standing.reloaded();
     publish(true);
@@ -277,7 +288,13 @@ public final class Tickets implements StateModule<TicketCommand> {
     }
   }
 
+  @Override
+  public void interrupted() {
+    epochs().end();
+  }
+
   private void delivered(TicketRequest application) {
+    epochs().answered();
     repeats.forget(application);
     watchers.delivered(application.inbox());
   }
@@ -304,7 +321,7 @@ public final class Tickets implements StateModule<TicketCommand> {
           wake.names().forEach(name -> resolution.wake(name, Arrival.OTHER));
       case TicketCommand.Refetch refetch -> refetch(refetch.name(), refetch.type());
       case TicketCommand.Unpin _ -> ticketStore().unpin();
-      case TicketCommand.Expire _ -> expire();
+      case TicketCommand.Expire expire -> expiry.apply(expire);
       case TicketCommand.Sweep _ -> sweep();
       case TicketCommand.Resume resume ->
           ticketStore().counts.numbers.resume(resume.inbox(), resume.seq());
@@ -367,6 +384,7 @@ public final class Tickets implements StateModule<TicketCommand> {
 
   /** Folds what a stopped node's journal holds, after its log has been applied. */
   public void salvage(Disk disk) {
+    interrupted();
     for (JournalBatch batch : JournalScan.of(disk).batches()) {
       apply(new TicketCommand.Fold(batch.epoch(), batch.era(), batch.applications()));
     }
@@ -476,22 +494,6 @@ public final class Tickets implements StateModule<TicketCommand> {
     }
   }
 
-  private void expire() {
-    long before = expiresBefore(replica.elapsed());
-    for (int i = 0; i < EXPIRE_AT_ONCE && ticketStore().keepsAnswerBefore(before); i++) {
-      ticketStore().discardOldestAnswer();
-    }
-  }
-
-  /**
-   * Tickets answered before this time may expire. A ticket outlasts its era, or the next for its
-   * question would have the same ID.
-   */
-  private long expiresBefore(long elapsed) {
-    Era era = loaded().eras.current();
-    return Math.min(elapsed - KEEP_ANSWERED_MS, era.number() == 0 ? elapsed : era.openedAt());
-  }
-
   private void sweep() {
     Counts counts = ticketStore().counts;
     if (counts.isSweepDue(replica.elapsed())) {
@@ -527,13 +529,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     if (loaded().resolution.isDue()) {
       return new TicketCommand.Resolve();
     }
-    long now = replica.clock().elapsed();
-    if (ticketStore().keepsAnswerBefore(now - KEEP_ANSWERED_MS)) {
-      return ticketStore().keepsAnswerBefore(expiresBefore(now))
-          ? new TicketCommand.Expire()
-          : turnover.closing();
-    }
-    boolean sweep = issued > 0 && ticketStore().counts.isSweepDue(now);
+    boolean sweep = issued > 0 && ticketStore().counts.isSweepDue(replica.clock().elapsed());
     return sweep ? new TicketCommand.Sweep() : null;
   }
 

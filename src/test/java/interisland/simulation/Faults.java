@@ -167,6 +167,7 @@ final class Faults {
       case FULL_DISK -> {
         MemoryDisk disk = machine.disk;
         disk.setFreeBytes(random.nextBoolean() ? 0 : NEARLY_FULL_BYTES);
+        site.lackedRoom = true;
         boolean copied = hasSecondCopies(disk);
         undo(
             machine + " has room",

@@ -95,6 +95,20 @@ class RolledBackInboxTest {
     assertThat(mars.alarms().active().toString()).doesNotContain("old-epoch");
   }
 
+  @Test
+  void aReaderWithAnEpochIsSentBackThoughNoIslandShowsTheRollback() {
+    long epoch = read(0, OptionalLong.empty()).epoch();
+    world.space.cutOff("earth", true);
+    world.space.cutOff("vesta", true);
+    goBack();
+    ask("a.mars.", "b.mars.", "c.mars.");
+
+    assertThat(mars.alarms().active().toString()).doesNotContain("rolled-back");
+    assertThatThrownBy(() -> read(3, OptionalLong.of(epoch))).hasMessageContaining("after=1");
+    assertThat(names(read(1, OptionalLong.of(epoch))))
+        .containsExactly("a.mars.", "b.mars.", "c.mars.");
+  }
+
   private void goBack() {
     mars.kill();
     mars.disk = copy.snapshot();

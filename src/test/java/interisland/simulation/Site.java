@@ -32,6 +32,10 @@ public final class Site {
   final Blueprint.Island blueprint;
   final MemoryNetwork lan;
   final byte[] secret;
+
+  /** Whether a disk was ever short of room, so that old answers may have been dropped. */
+  boolean lackedRoom;
+
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private final Map<String, Machine> listening = new HashMap<>();

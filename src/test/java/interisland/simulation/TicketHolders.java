@@ -34,6 +34,7 @@ final class TicketHolders {
 
   private static final Requester SHARED = REQUESTERS.getFirst();
   private static final int SECOND_READERS_PAUSE = 3;
+  private static final long SMALL_DISK_BYTES = 900 << 20;
 
   private record Asked(Requester requester, Question question) {}
 
@@ -86,6 +87,12 @@ final class TicketHolders {
 
   int count() {
     return issued.size();
+  }
+
+  /** Leaves one gateway room for its work, but not for old answers. */
+  void shrinkADisk() {
+    site.machines().getLast().disk.setFreeBytes(SMALL_DISK_BYTES);
+    site.lackedRoom = true;
   }
 
   /** The tickets that the island must know. */
@@ -190,6 +197,7 @@ final class TicketHolders {
           if (refusal.reason() == Refusal.Reason.NOT_FOUND) {
             require(
                 isAnswered(id)
+                    && site.lackedRoom
                     && site.world.now() - held.since > Tickets.KEEP_ANSWERED_MS - World.DAY,
                 () -> machine + " has lost " + id + " for " + held);
             waiting.remove(id);
@@ -228,6 +236,9 @@ final class TicketHolders {
           unaware.remove(requester);
         },
         refusal -> {
+          require(
+              refusal.reason() != Refusal.Reason.CONFLICT || restores > 0,
+              () -> machine + " sent a reader back with no restore");
           if (refusal.reason() == Refusal.Reason.CONFLICT && unaware.remove(requester)) {
             readTo.put(requester, requireNonNull(refusal.figures().get("after")));
             if (shared) {

@@ -156,6 +156,9 @@ final class Trial {
       faults.heal();
       referee.note("the faults have ended");
       if (seed % EXILE_EVERY == 0) {
+        if (seed % (2 * EXILE_EVERY) == 0) {
+          hosts.values().forEach(each -> each.holders.shrinkADisk());
+        }
         new Exile(this).play();
       }
       switch (Math.floorMod(seed, EXTREMES_EVERY)) {

@@ -319,6 +319,7 @@ class AnsweredTicketsTest {
     assertSentBack(() -> read(6, 0), 0, 0);
   }
 
+  /** A snapshot of memory brings no new leader. See docs/reference/limits.md. */
   @Test
   @KnownBug("rollback-overtakes-a-reader")
   void soIsOneThatTheNewAnswersHaveOvertaken(@TempDir Path folder) {
@@ -336,7 +337,7 @@ class AnsweredTicketsTest {
     restore(2);
     answer(4);
     assertThat(read(0, 0).epoch()).isEqualTo(2);
-    mars.replica.entry(() -> mars.tickets.ticketStore().counts.wentBack(100));
+    mars.replica.entry(() -> mars.tickets.ticketStore().counts.wentBack(100, 0));
     mars.replica.restart(folder);
 
     assertSentBack(() -> read(3), 0, 0);

@@ -20,6 +20,7 @@ class CountsTest {
   @BeforeEach
   void createZone() {
     earth.create("earth.");
+    mars.disk.setFreeBytes(AnswerExpiry.WANTED_FREE_BYTES - 1);
   }
 
   private void passSweeps(int sweeps) {
@@ -57,6 +58,17 @@ class CountsTest {
     assertThat(rows()).isGreaterThan(600);
     passSweeps(2);
     assertThat(rows()).isZero();
+  }
+
+  @Test
+  void aRequesterWithAKeptAnswerIsNotForgotten() {
+    mars.disk.setFreeBytes(AnswerExpiry.WANTED_FREE_BYTES);
+    Requester secret = new Requester(host(2).address(), "secret");
+    mars.ask("a.earth");
+    mars.ask(secret, "a.earth", false);
+    passSweeps(4);
+    assertThat(seqs(host(1), 0)).containsExactly(1L);
+    assertThat(seqs(secret, 0)).containsExactly(1L);
   }
 
   @Test

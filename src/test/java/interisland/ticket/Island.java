@@ -68,6 +68,7 @@ public final class Island implements ZoneLists {
   }
 
   public final LocalReplica replica;
+  public final MemoryDisk disk = new MemoryDisk();
   public final ZoneTables zones = new ZoneTables();
   public final StoredLedger ledger;
   public final MemoryTransport transport;
@@ -99,7 +100,7 @@ public final class Island implements ZoneLists {
     tickets = replica.state.add(new Tickets(replica.state, ledger, partials));
     tickets.found(name.getBytes(UTF_8), Tickets.DEFAULT_LIMIT_PER_ADDRESS);
     partials.start();
-    desk = desk(tickets, replica, replica.state.loop());
+    desk = desk(tickets, replica, replica.state.loop(), disk);
     counter = new TicketReader(tickets, replica);
     replica.entry(
         () -> {
@@ -113,6 +114,10 @@ public final class Island implements ZoneLists {
 
   /** The desk of a {@link LocalReplica}, or of any island with one node. */
   public static TicketIssuer desk(Tickets tickets, Views views, Loop loop) {
+    return desk(tickets, views, loop, new MemoryDisk());
+  }
+
+  private static TicketIssuer desk(Tickets tickets, Views views, Loop loop, MemoryDisk disk) {
     PeerNetwork alone =
         new PeerNetwork() {
           @Override
@@ -126,9 +131,7 @@ public final class Island implements ZoneLists {
     Member self = new Member("only", "127.0.0.1:1");
     Journal journal =
         new Journal(
-            tickets,
-            views::latest,
-            new Journal.Ports(self, loop, new MemoryDisk(), alone, Member::address, 1));
+            tickets, views::latest, new Journal.Ports(self, loop, disk, alone, Member::address, 1));
     journal.start();
     return new BatchingIssuer(tickets, journal, views);
   }

@@ -411,6 +411,7 @@ class TicketsTest {
 
   @Test
   void onlyAnsweredTicketsExpire() {
+    mars.disk.setFreeBytes(AnswerExpiry.WANTED_FREE_BYTES - 1);
     String answered = mars.ask("www.earth");
     world.settle();
     world.link(false);
@@ -429,6 +430,7 @@ class TicketsTest {
 
   @Test
   void aQuestionWhoseTicketExpiredGetsAnotherId() {
+    mars.disk.setFreeBytes(AnswerExpiry.WANTED_FREE_BYTES - 1);
     new Island(world, "luna");
     String first = mars.ask("dome.luna");
     world.settle();

@@ -146,6 +146,9 @@ public final class LookupRoutes implements RouteGroup {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode answers = body.putArray("answers");
     body.put("epoch", collected.epoch());
+    if (collected.expiredThrough() > 0) {
+      body.put("expired_through", collected.expiredThrough());
+    }
     long bytes = Json.MAPPER.writeValueAsBytes(body).length;
     TicketReader.Slip held = null;
     // The loop goes on past a held entry, so that all the names which the page lacks are asked for.
