@@ -94,7 +94,7 @@ class InboxHistoryTest {
   private Runnable backUp() {
     mars.replica.await(mars.tickets.drainJournals());
     Runnable back = copyDisk();
-    long epoch = 1 + copies;
+    long epoch = 1L + copies;
     return () -> {
       back.run();
       mars.replica.entry(() -> mars.tickets.ticketStore().counts.restored(epoch));
