@@ -14,6 +14,8 @@ assert dns.query.tcp(update, EARTH, 10).rcode() == 0
 
 
 def load(path, text, number):
+    if os.path.exists(path):  # an edit in place keeps the comment that the last load wrote
+        text = re.sub(r"; interisland: base .*", open(path).readline().strip(), text)
     open(path, "w").write(re.sub(r"(\sSOA\s+\S+\s+\S+\s+)\d+", rf"\g<1>{number}", text) + "\n")
     print(order("zone load " + path))
 
@@ -27,6 +29,7 @@ def seen():
 export = order("zone export earth.") + "\nkept.earth. 300 IN A 10.0.0.3\n"
 first = export.replace("192.0.2.1\n", "192.0.2.2\n") + "temp.earth. 300 IN A 10.0.0.1\n"
 load("mine.zone", first, 3)
+copy = open("mine.zone").read()
 assert seen() == [["192.0.2.2"], ["10.0.0.1"]]
 load(
     "mine.zone",
@@ -35,7 +38,8 @@ load(
 )
 saved = seen()
 assert saved[0] != ["192.0.2.2"]
-load("copy.zone", first + "b.earth. 300 IN A 10.0.0.2", 5)
+load("early.zone", first + "a.earth. 300 IN A 10.0.0.2", 5)
+load("copy.zone", copy + "b.earth. 300 IN A 10.0.0.2", 5)
 verdict(
     seen() == saved, f"www and temp were saved as {saved}; after the copy's load they are {seen()}"
 )

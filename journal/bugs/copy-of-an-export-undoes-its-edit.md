@@ -21,7 +21,7 @@ Only the same file may undo what loads have done since its export. A call withou
 
 **Cost.** Eight bytes a load. A file that is loaded from a new path or machine each time, or over HTTP without the header, cannot take back its own edits or change the SOA's timers. Once the history no longer reaches its export, it is refused. It then needs a fresh export or `--force`.
 
-**What is left.** A copy that overwrites the loaded file is an edit of that file, as far as anything can tell. The last file of 0.5.0 or of a `zone add` has no place, so the first load after those is judged by its records alone.
+**What was left,** until [loads moved the base on](../moving-the-base.md). A copy that overwrites the loaded file is an edit of that file, as far as anything can tell. The last file of 0.5.0 or of a `zone add` has no place, so the first load after those is judged by its records alone.
 
 ## What an independent check tried
 

@@ -67,9 +67,8 @@ final class LaterLoads {
   }
 
   /** Refuses a load that undoes such a change, unless its file is the one that made it. */
-  static void requireKept(
-      ZoneHistory history, Zone held, Provenance made, @Nullable Base base, Delta load) {
-    if (base == null || base.isSameVersion(made.version())) {
+  static void requireKept(ZoneHistory history, Zone held, Provenance made, Base base, Delta load) {
+    if (base.isSameVersion(made.version())) {
       return;
     }
     boolean sameFile = made.isLastFile(base);

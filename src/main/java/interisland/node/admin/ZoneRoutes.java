@@ -66,7 +66,10 @@ public final class ZoneRoutes implements RouteGroup {
   private static final int DEFAULT_HISTORY = 10;
   private static final int LOAD_ATTEMPTS = 3;
 
-  private record Loaded(Name zone, boolean changed, ChangeJson change) {}
+  private record Loaded(Name zone, boolean changed, ChangeJson change, @Nullable String base) {}
+
+  private record Added(
+      Name zone, long serial, boolean raised, long names, boolean hidden, @Nullable String base) {}
 
   private record History(Name zone, long serial, long kept, List<ChangeJson> changes) {}
 
@@ -121,7 +124,7 @@ public final class ZoneRoutes implements RouteGroup {
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
-    Base base = base(call, received);
+    Base base = baseToKeep(call, base(call, received));
     boolean local = call.flag("local");
     boolean awaited = !local && isAwaited(apex);
     boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
@@ -144,17 +147,13 @@ public final class ZoneRoutes implements RouteGroup {
     int serial = upload(call.permit(), zone, bound, keepSerial, base, local, awaited, hidden);
     call.json(
         200,
-        Map.of(
-            "zone",
+        new Added(
             apex,
-            "serial",
             Integer.toUnsignedLong(serial),
-            "raised",
             serial != own,
-            "names",
             zone.size(),
-            "hidden",
-            orders.read(() -> island.feeds().isHidden(apex))));
+            orders.read(() -> island.feeds().isHidden(apex)),
+            baseAfterLoad(apex, serial)));
   }
 
   /** Whether a deed has promised this zone. Refuses a zone that is another island's to add. */
@@ -181,11 +180,28 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   /** The call's word goes before that of the text's own comment. */
-  private static @Nullable Base base(Call call, ZoneText text) {
+  private @Nullable Base base(Call call, ZoneText text) {
     return Optional.ofNullable(call.header(ZoneUpload.BASE_HEADER))
         .or(() -> call.parameter("base"))
         .map(Base::parse)
-        .orElse(text.base());
+        .or(() -> Optional.ofNullable(text.base()))
+        .map(base -> base.inFile(fileNumber(call)))
+        .orElse(null);
+  }
+
+  /** Once a file's base has moved on, any file that still has the old one is a copy. */
+  private @Nullable Base baseToKeep(Call call, @Nullable Base base) {
+    return base == null || !Boolean.parseBoolean(call.header(ZoneUpload.MOVES_BASE_HEADER))
+        ? base
+        : base.inFile(random.nextLong());
+  }
+
+  /** The version that a file made at this serial. Null if another load has already followed. */
+  private @Nullable String baseAfterLoad(Name apex, int serial) {
+    return readHere(() -> lastUpdates.lastLoaded(apex))
+        .filter(version -> version.serial() == serial)
+        .map(Base::toString)
+        .orElse(null);
   }
 
   /** A file that the call does not name may be anybody's copy, so it is like no other. */
@@ -240,8 +256,7 @@ public final class ZoneRoutes implements RouteGroup {
     boolean hidden = call.flag("hidden");
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone file = received.zone();
-    Base named = base(call, received);
-    Base base = named == null ? null : named.inFile(fileNumber(call));
+    Base base = base(call, received);
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
@@ -270,8 +285,10 @@ public final class ZoneRoutes implements RouteGroup {
             () ->
                 new EarlierUpdates(orders, island.ledger(), lastUpdates).allow(held, delta.get()));
         ZoneDifference.requireNotOlder(held, file, delta.get());
-        LaterLoads.requireKept(
-            new ZoneHistory(orders, island.ledger(), apex), held, made, base, delta.get());
+        if (base != null && !readHere(() -> lastUpdates.hasSeenAllButLeaps(held, base))) {
+          LaterLoads.requireKept(
+              new ZoneHistory(orders, island.ledger(), apex), held, made, base, delta.get());
+        }
       }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
         throw new Refusal(
@@ -298,7 +315,11 @@ public final class ZoneRoutes implements RouteGroup {
       }
 
       Delta shown = delta.orElse(new Delta(requireNonNull(held.soa()), List.of(), List.of()));
-      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown)));
+      String next =
+          dryRun
+              ? null
+              : delta.isEmpty() ? Base.of(held).toString() : baseAfterLoad(apex, shown.serial());
+      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown), next));
       return;
     }
   }
@@ -326,7 +347,8 @@ public final class ZoneRoutes implements RouteGroup {
   private @Nullable Refusal apply(Call call, Delta delta, Zone held, @Nullable Base base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
     var transaction =
-        new Transaction(delta.apex(), delta.deletes(), adds, held.head().chain(), base);
+        new Transaction(
+            delta.apex(), delta.deletes(), adds, held.head().chain(), baseToKeep(call, base));
     return Call.await(updater.apply(List.of(transaction), call.permit()), Orders.PATIENCE)
         .refusal();
   }

@@ -32,6 +32,9 @@ public final class ZoneUpload {
   /** Any name for the loaded file that its copies do not share. */
   public static final String FILE_HEADER = "Interisland-File";
 
+  /** Says that the caller will write the reply's base into the file. */
+  public static final String MOVES_BASE_HEADER = "Interisland-Moves-Base";
+
   static final int MAX_TEXT_BYTES = 256 << 20;
   static final int MAX_PART_BYTES = 2 << 20;
 

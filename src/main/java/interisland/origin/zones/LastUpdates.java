@@ -6,6 +6,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.file.Base;
@@ -55,6 +56,24 @@ public final class LastUpdates {
         .map(Provenance::version);
   }
 
+  /** The version that the last load, or the zone's first file, made. */
+  public Optional<Base> lastLoaded(Name apex) {
+    return Optional.ofNullable(lastLoad(apex)).map(Provenance::version);
+  }
+
+  /**
+   * Whether a file has seen the last load of a zone that is kept in files, and whose serial has
+   * leapt since. A base from between the two is that of a load which a restore has lost.
+   */
+  public boolean hasSeenAllButLeaps(Zone zone, Base base) {
+    Base loaded = lastLoaded(zone.apex()).orElse(null);
+    return loaded != null
+        && filesHaveAll(zone.apex())
+        && (base.isSameVersion(loaded)
+            || (Serials.isNewer(base.serial(), loaded.serial())
+                && Serials.isNewer(Base.of(zone).serial(), base.serial())));
+  }
+
   /** Notes that a file with this base made the version that has this SOA and head. */
   public void loaded(Provenance before, Rr soa, Head head, @Nullable Base base) {
     note(soa.owner(), before.afterLoad(Base.of(soa, head), base, refusesUpdates(soa.owner())));
@@ -64,7 +83,8 @@ public final class LastUpdates {
   public void added(Zone zone, @Nullable Base base) {
     Base version = Base.of(zone);
     Base update = filesHaveAll(zone.apex()) ? null : base;
-    note(zone.apex(), new Provenance(version, update, null, version.serial()));
+    Base file = base != null && base.file() != 0 ? base : null;
+    note(zone.apex(), new Provenance(version, update, file, version.serial()));
   }
 
   /** A zone that has moved here refuses updates, as it did at its last island. */

@@ -45,15 +45,14 @@ public record Provenance(
     }
   }
 
-  /** Whether the file that was loaded last has this base, as far as is known. */
+  /** Whether the file that was loaded last may have had this base, then or before it moved on. */
   public boolean mayBeLastFile(Base base) {
-    return lastFile == null || lastFile.mayBeSameExport(base);
+    return lastFile != null && (lastFile.file() != 0 || lastFile.mayBeSameExport(base));
   }
 
-  /** Whether it has, and nothing suggests that this file is a copy of that one. */
+  /** Whether the file that was loaded last had this base, and came from the same place. */
   public boolean isLastFile(Base base) {
-    return mayBeLastFile(base)
-        && (lastFile == null || lastFile.file() == 0 || lastFile.file() == base.file());
+    return lastFile != null && lastFile.mayBeSameExport(base) && lastFile.file() == base.file();
   }
 
   /** Whether the base is that of a fresh export, or of the file that was loaded last. */

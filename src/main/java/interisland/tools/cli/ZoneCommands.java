@@ -4,17 +4,21 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
+import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
 import interisland.zone.file.Base;
+import interisland.zone.file.BaseComments;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneMarks;
 import interisland.zone.file.ZoneText;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -63,6 +67,10 @@ final class ZoneCommands {
     private @Nullable Name origin;
 
     private boolean large;
+    private @Nullable BaseComments comments;
+
+    /** The base that was sent, if it is to be replaced in the file. */
+    private @Nullable Base moving;
 
     /** A mark came after the SOA, so the call was begun with the wrong parameters. */
     private static final class LateMark extends RuntimeException {}
@@ -72,6 +80,30 @@ final class ZoneCommands {
         throws IOException {
       var _ = target.authorized();
       large = Files.size(file) > LARGE_FILE_BYTES;
+      comments = BaseComments.of(file);
+      JsonNode result = sendZone(call, query);
+      if (moving != null && result.path("base").isString()) {
+        moveBase(Base.parse(result.path("base").asString()));
+      }
+      return result;
+    }
+
+    /** The zone has changed already, so a failure here does not fail the command. */
+    private void moveBase(Base next) {
+      try {
+        if (!next.isSameVersion(moving)) {
+          requireNonNull(comments).moveTo(next);
+          output.note("The base in %s is now %s.".formatted(file, next));
+        }
+      } catch (IOException | UncheckedIOException failure) {
+        warn(
+            "%s keeps its old base: %s. If it still has the edits that were just sent, change its comment to `%s%s`"
+                .formatted(file, failure.getMessage(), Base.MARK, next));
+      }
+    }
+
+    private JsonNode sendZone(String call, Function<ZoneMarks, List<@Nullable Object>> query)
+        throws IOException {
       if (large) {
         try {
           return sendWhileReading(call, query);
@@ -115,6 +147,11 @@ final class ZoneCommands {
       return marks.base();
     }
 
+    /** Whether the file's own comment is to name the version that this order makes. */
+    boolean movesBase() {
+      return true;
+    }
+
     private JsonNode sendRecords(
         String call,
         Name apex,
@@ -124,13 +161,16 @@ final class ZoneCommands {
         throws IOException {
       step("[1/2] sending " + file);
       Base version = base == null ? null : new Base(base.serial(), base.chain());
+      moving = base != null && movesBase() && requireNonNull(comments).canMove() ? base : null;
+      ApiClient client = target.authorized();
+      if (base != null) {
+        client =
+            client
+                .withHeader(ZoneUpload.BASE_HEADER, base.toString())
+                .withHeader(ZoneUpload.FILE_HEADER, fileName());
+      }
       return upload(
-          base == null
-              ? target.authorized()
-              : target
-                  .authorized()
-                  .withHeader(ZoneUpload.BASE_HEADER, base.toString())
-                  .withHeader(ZoneUpload.FILE_HEADER, fileName()),
+          moving == null ? client : client.withHeader(ZoneUpload.MOVES_BASE_HEADER, "true"),
           out -> {
             ZoneUpload.write(source, out);
             step("[2/2] waiting for the island");
@@ -245,6 +285,11 @@ final class ZoneCommands {
     @Override
     @Nullable Base base(ZoneMarks marks) {
       return base == null ? marks.base() : Base.parse(base);
+    }
+
+    @Override
+    boolean movesBase() {
+      return base == null && !dryRun;
     }
 
     @Override

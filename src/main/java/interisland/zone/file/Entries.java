@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class Entries {
 
   private static final int MAX_MARK_BYTES = 200;
 
+  /** Byte offsets in the text. */
+  record Span(long start, long end) {}
+
   private final @Nullable InputStream in;
   private final byte[] buffer;
   private final List<String> words = new ArrayList<>();
@@ -47,6 +51,8 @@ final class Entries {
   private boolean markedHidden;
   private final List<Base> bases = new ArrayList<>();
   private int copy;
+  private long bufferStart;
+  private Consumer<Span> baseListener = _ -> {};
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -101,18 +107,24 @@ final class Entries {
     return bases.stream().map(base -> new Base(base.serial(), base.chain(), copy)).toList();
   }
 
+  /** Has the listener told where each later comment has its base. */
+  void onBase(Consumer<Span> listener) {
+    baseListener = listener;
+  }
+
   private void readComment() throws IOException {
     while (peek() == ';' || peek() == ' ' || peek() == '\t') {
       at++;
     }
     if (peek() == 'i' || peek() == 'I') {
+      long start = bufferStart + at;
       StringBuilder text = new StringBuilder();
       for (; text.length() < MAX_MARK_BYTES && (isPrintable(peek()) || peek() == '\t'); at++) {
         text.append((char) peek());
       }
       Matcher mark = MARK.matcher(text);
       if (mark.lookingAt()) {
-        takeMark(mark);
+        takeMark(mark, start);
       }
     }
     while (peek() >= 0 && peek() != '\n' && peek() != '\r') {
@@ -120,7 +132,7 @@ final class Entries {
     }
   }
 
-  private void takeMark(Matcher mark) throws IOException {
+  private void takeMark(Matcher mark, long start) throws IOException {
     if (mark.group(1) != null) {
       markedHidden = true;
       return;
@@ -131,6 +143,7 @@ final class Entries {
     }
     try {
       Base base = Base.parse(mark.group(2));
+      baseListener.accept(new Span(start + mark.start(2), start + mark.end(2)));
       if (!bases.contains(base) && bases.size() < 2) {
         bases.add(base);
       }
@@ -260,6 +273,7 @@ final class Entries {
 
   private int peek() throws IOException {
     if (at == end && in != null) {
+      bufferStart += end;
       at = 0;
       end = in.readNBytes(buffer, 0, buffer.length);
     }

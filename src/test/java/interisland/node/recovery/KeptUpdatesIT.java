@@ -11,6 +11,7 @@ import interisland.zone.file.Base;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -538,8 +539,11 @@ class KeptUpdatesIT {
     return Base.parse(comment.substring(Base.MARK.length())).serial();
   }
 
+  /** The file is read-only, so it keeps its base. {@link MovedBaseIT} has the other kind. */
   private static Path save(Drill drill, String text) throws IOException {
-    return Files.writeString(drill.file("saved"), text);
+    Files.deleteIfExists(drill.file("saved"));
+    return Files.setPosixFilePermissions(
+        Files.writeString(drill.file("saved"), text), PosixFilePermissions.fromString("r--r--r--"));
   }
 
   private static void restore(Drill drill) throws Exception {

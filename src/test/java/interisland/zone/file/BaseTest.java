@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An export's base survives the ways in which people save files, or its loss is named. */
 class BaseTest {
   private static final Base BASE = new Base(-5, 0xabcdef0123456789L);
+  private static final Base NEXT = new Base(12, 0x1234L);
   private static final String ZONE = "earth. 60 SOA ns a 7 1 1 1 1\nearth. 60 NS ns.test.\n";
 
   @ParameterizedTest
@@ -33,8 +36,51 @@ class BaseTest {
         "%2$s; interisland: base %1$s",
         "; interisland: base %1$s\n%2$s; interisland: base %1$s\n"
       })
-  void itIsReadHoweverTheFileWasSaved(String layout) {
+  void itIsReadAndMovedOnHoweverTheFileWasSaved(String layout, @TempDir Path folder)
+      throws IOException {
     assertThat(baseOf(layout.formatted(BASE, ZONE))).isEqualTo(BASE);
+
+    Path file = Files.writeString(folder.resolve("zone"), layout.formatted(BASE, ZONE));
+    BaseComments comments = BaseComments.of(file);
+    assertThat(comments.canMove()).isTrue();
+    comments.moveTo(NEXT);
+    assertThat(file).content(UTF_8).isEqualTo(layout.formatted(NEXT, ZONE));
+  }
+
+  @Test
+  void aMoveLeavesRecordsAndLinksAndTheModeAlone(@TempDir Path folder) throws IOException {
+    String records = ZONE + ("t.earth. 60 TXT \"" + Base.MARK + BASE + "\"\n").repeat(1000);
+    Path file = Files.writeString(folder.resolve("zone"), records + Base.MARK + BASE);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+    Path link = Files.createSymbolicLink(folder.resolve("link"), file);
+
+    BaseComments.of(link).moveTo(NEXT);
+
+    assertThat(link).isSymbolicLink();
+    assertThat(file).hasContent(records + Base.MARK + NEXT);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-rw----");
+  }
+
+  @Test
+  void aFileThatChangesDuringItsLoadKeepsItsBase(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("zone"), Base.MARK + BASE + "\n" + ZONE);
+    BaseComments comments = BaseComments.of(file);
+    String other = Base.MARK + BASE + "\n" + ZONE + "a.earth. 60 TXT a\n";
+    Files.writeString(file, other);
+
+    assertThatThrownBy(() -> comments.moveTo(NEXT)).hasMessageContaining("changed meanwhile");
+    assertThat(file).hasContent(other);
+    assertThat(Folders.list(folder)).containsExactly(file);
+  }
+
+  @Test
+  void aReadOnlyOrIncludedBaseCannotMove(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("zone"), Base.MARK + BASE + "\n" + ZONE);
+    Path outer = Files.writeString(folder.resolve("outer"), "$INCLUDE " + file + "\n");
+    assertThat(BaseComments.of(outer).canMove()).isFalse();
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    assertThat(BaseComments.of(file).canMove()).isFalse();
   }
 
   @Test

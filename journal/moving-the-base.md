@@ -1,0 +1,41 @@
+# A load moves its file's base on
+
+## The problem
+
+Ann loads her export twice, adding a host each time. Bob copied it between her loads, and now copies his edit over her file and loads that. His load was taken, and deleted her second host (`copy_over_loaded_file_undoes_its_edit`).
+
+A file's [base](load-bases.md) never changed. So the gateway let "the file that was loaded last" undo its own loads, and guessed which file that was: first by its records, then by a copy number, then by [its path](bugs/copy-of-an-export-undoes-its-edit.md). Each guess left a hole, since an overwritten file has the bytes and the path of an edited one. Where the last file was unknown, after `zone add` or on data of 0.5, every file got that exception.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Guess better | There is nothing left to tell the two apart by. |
+| Delete the exception, and have every load move the base | It saves about 200 lines. But a read-only file, or a signer's repeated `--base`, could no longer take back its own record, which the manual promises. |
+| Take a load only if its base is the present version | It refuses files that only add, which work today. |
+| Let the old base keep the exception until the new one has been used | Scripts that generate the file anew would go on working. But the plainest case would stay: a copy of the export itself overwrites the file after its first load. |
+| **Move the base of a writable file, and end the exception only for a base that has moved** | Chosen. |
+
+## The rule
+
+The command says in a header that it will move the base. The gateway then stores a random number in place of the file's, so no file matches it, and replies with the version that the load made. No stored row changes its shape.
+The next load of that file names the present version, and may change anything. A copy names an older one, and is held to the history.
+
+`zone add` now notes its file too. Where the last file is unknown, no file gets the exception.
+
+`BaseComments` finds the comment by the zone reader's own scanner, since a pattern would also match inside a TXT record. It replaces the file in one rename, follows links, and gives up if the file has changed since it was read. It goes by the mode as well as by access, so root leaves a read-only file alone.
+A load that changes nothing moves the base too, so a load whose reply was lost can simply be repeated.
+
+## What working through a restore showed
+
+A restore cuts the history, and two rules had relied on a base that never changes.
+
+- A `--no-updates` zone's own file was known by its base. Now that base may be of a load which the restore has lost. Such a zone has only leapt since its last load, so any base from that load up to the leap is taken (`hasSeenAllButLeaps`).
+- A copy was refused outright only if it had the last file's base. A copy from two loads before has another, and could have brought back a deleted host. Now any base that the history does not reach is refused, if the last file had a base.
+
+## Cost
+
+- A script that writes the old base into a writable file again can add records, but no longer take back its own. Its bytes are those of Bob's copy. `copy_undoes_edit_that_was_taken_back` did so, and now edits its file in place. The older cases of `KeptUpdatesIT` load read-only files, and `MovedBaseIT` has the writable ones.
+- The command reads and writes the file once more.
+- A read-only file that is overwritten is still [a limit](../docs/reference/limits.md).
+- An island that is formed from an export has no last file. That export may add records, but deleting one takes a fresh export.
