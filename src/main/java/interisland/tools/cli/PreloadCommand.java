@@ -1,18 +1,13 @@
 package interisland.tools.cli;
 
 import interisland.base.codec.Json;
-import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.node.admin.OutsideRoutes;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +19,6 @@ import tools.jackson.databind.JsonNode;
     name = "preload",
     description = "Fetch a list of names now, so that they are held in a blackout.")
 final class PreloadCommand extends Order {
-  private static final long MAX_FILE_BYTES = 64 << 20;
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final int SHOWN = 5;
 
@@ -32,7 +26,8 @@ final class PreloadCommand extends Order {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "A name at the start of each line; # starts a comment.")
+      description =
+          "Names or URLs, alone or beside counts, ranks or addresses; # starts a comment.")
   private Path file = Path.of("");
 
   @Option(
@@ -43,7 +38,10 @@ final class PreloadCommand extends Order {
 
   @Override
   JsonNode send() throws IOException {
-    List<String> pending = read();
+    List<String> pending =
+        NameList.read(file, text -> output.note("warning: " + text)).stream()
+            .map(Name::toString)
+            .toList();
     int total = pending.size();
     List<String> refused = new ArrayList<>();
     long began = System.nanoTime();
@@ -79,36 +77,6 @@ final class PreloadCommand extends Order {
       reply.path("refused").forEach(name -> refused.add(name.asString()));
     }
     return pending;
-  }
-
-  /** The whole file is checked before any name is asked for. */
-  private List<String> read() throws IOException {
-    if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new Refusal(
-          Refusal.Reason.TOO_LARGE, file + ": is over " + (MAX_FILE_BYTES >> 20) + " MiB");
-    }
-    List<String> lines =
-        new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
-            .replace("\ufeff", "")
-            .lines()
-            .toList();
-    Set<String> names = new LinkedHashSet<>();
-    for (int i = 0; i < lines.size(); i++) {
-      String word = lines.get(i).strip().split("[\\s#]", 2)[0];
-      try {
-        if (!word.matches("[!-~&&[^/:,;\"]]*")) {
-          throw new Refusal(
-              Refusal.Reason.INVALID,
-              "is not a domain name in ASCII; give no URL, and write others as xn--");
-        }
-        if (!word.isEmpty()) {
-          names.add(Name.of(word).toString());
-        }
-      } catch (Refusal bad) {
-        throw new Refusal(bad.reason(), file + ":" + (i + 1) + ": " + bad.getMessage());
-      }
-    }
-    return List.copyOf(names);
   }
 
   @Override

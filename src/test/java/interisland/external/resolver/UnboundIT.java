@@ -74,7 +74,7 @@ class UnboundIT {
       assertThat(lab.dig("tharsis-1", "unseen.example.")).contains("expected=link-silent");
       assertThat(lab.command("resolver", "list", "--island", "earth").ok())
           .contains(unbound.address());
-      Files.writeString(names, "fine.example\nhttps://www.example/\n");
+      Files.writeString(names, "fine.example\n*.cdn.example\n");
       assertThat(lab.command("preload", names, "--island", "tharsis").err()).contains("names:2:");
 
       lab.command("lab", "link", "up", "earth", "tharsis").ok();
