@@ -1127,6 +1127,28 @@ paths:
       responses:
         "200": {description: "Every member has them.", content: {application/json: {schema: {type: object, properties: {round: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/alive:
+    post:
+      summary: Show that the backup with the new ceilings is under way
+      description: Optional. From the first call on, other backups wait, and take the ceilings back after 10 s without one. Send the round with your own download.
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/saving:
+    post:
+      summary: Keep the new ceilings, just before that backup is put in place
+      description: Needed after `alive`, or if the download named a round. After a 409, do not keep the file.
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: round, in: query, required: true, schema: {type: integer}, description: "From the first call."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup/superseded:
     post:
       summary: Let serials use the new ceilings, once that backup is saved
@@ -1160,8 +1182,10 @@ paths:
       summary: Save the island, with its private keys
       x-access: island-admin
       security: [{token: []}]
+      parameters:
+        - {name: Interisland-Round, in: header, schema: {type: integer}, description: "The round of your own `supersede`, if you have called `alive`."}
       responses:
-        "200": {description: "Done.", content: {application/zip: {}}}
+        "200": {description: "If the header `Interisland-Round` is there, this backup has that round's new ceilings. Call `saving`, put the file in place, and call `superseded`.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/upgrade:
     post:

@@ -36,3 +36,7 @@ The second is the objection above, and needs no fault at all, so it is worse tha
 ## What an independent check tried later
 
 An independent check killed a `backup --supersede` and then the leader. The next plain backup took the ceilings back, and restores on either side gave rising serials. The fix caused two bugs. The command always failed at a gateway of 0.5.0. A plain backup just before its last call made it fail after it had replaced the earlier file with a void one, which happened in one of eight overlapping pairs.
+
+## The mend that stayed
+
+[A call before the rename](../killed-supersede.md) closed that gap.

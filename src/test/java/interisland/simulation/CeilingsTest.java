@@ -25,6 +25,7 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.CeilingCommand.Jump;
+import interisland.origin.serial.Ceilings.Reset;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
@@ -129,25 +130,28 @@ class CeilingsTest {
 
   @Test
   void backupsOnEitherSideOfAFailedSupersedePassEachOther() {
-    restoreAroundSupersede(true, "it was abandoned");
-  }
-
-  @Test
-  @KnownBug("killed-supersede")
-  void soTheyDoIfItsCommandWasKilled() {
-    restoreAroundSupersede(false, "killed-supersede");
-  }
-
-  private void restoreAroundSupersede(boolean abandoned, String description) {
     Path before = backUp();
     long round = order(new CeilingCommand.Supersede(List.of(new Jump(EARTH, 900_000_000))));
-    if (abandoned) {
-      order(new CeilingCommand.Abandon(round));
-    }
+    order(new CeilingCommand.Abandon(round));
+    assertThatThrownBy(() -> order(new CeilingCommand.Saving(round))).hasMessageContaining("void");
     restore(backUp());
     int shown = serial(EARTH);
     restore(before);
-    assertThat(serial(EARTH)).as(description).isGreaterThan(shown);
+    assertThat(serial(EARTH)).isGreaterThan(shown);
+  }
+
+  @Test
+  void ceilingsThatASavedBackupMayHaveAreNeverTakenBack() {
+    long first = order(new CeilingCommand.Supersede(List.of(new Jump(EARTH, 900_000_000))));
+    order(new CeilingCommand.Alive(first));
+    order(new CeilingCommand.Saving(first));
+    order(new CeilingCommand.Abandon(first));
+    assertThat(gateway().island().ceilings().awaitedReset()).isEqualTo(new Reset(first, 0));
+
+    long second = order(new CeilingCommand.Supersede(List.of()));
+    order(new CeilingCommand.Alive(second));
+    order(new CeilingCommand.Abandon(second));
+    assertThat(gateway().island().ceilings().awaitedReset()).isEqualTo(new Reset(second, 0));
   }
 
   @Test

@@ -15,6 +15,7 @@ import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Restoration;
 import interisland.origin.serial.CeilingCommand;
 import interisland.origin.serial.CeilingCommand.Jump;
+import interisland.origin.serial.Ceilings;
 import interisland.origin.serial.Rewind;
 import interisland.replication.feed.FeedStatus;
 import interisland.replication.feed.model.FeedCommand;
@@ -128,7 +129,30 @@ final class Operator {
   }
 
   void backUp(Machine machine, Runnable done) {
-    give(machine, new CeilingCommand.BackingUp(), _ -> save(machine, done));
+    give(machine, new CeilingCommand.BackingUp(), _ -> takeTurn(machine, done));
+  }
+
+  /** It takes any other caller for silent, even one that is still at work. */
+  private void takeTurn(Machine machine, Runnable done) {
+    Ceilings.Reset reset = machine.gateway().island().ceilings().awaitedReset();
+    if (reset == null) {
+      save(machine, done);
+    } else if (reset.signsOfLife() > 0) {
+      give(machine, new CeilingCommand.Abandon(reset.round()), _ -> takeTurn(machine, done));
+    } else {
+      trial.givenSerials.superseding(machine.site);
+      finish(machine, reset.round(), done);
+    }
+  }
+
+  private void finish(Machine machine, long round, Runnable done) {
+    give(
+        machine,
+        new CeilingCommand.Saving(round),
+        _ ->
+            save(
+                machine,
+                () -> give(machine, new CeilingCommand.Superseded(round), _ -> done.run())));
   }
 
   /** The steps of `backup --supersede`. A fault may end it at any of them. */
@@ -138,16 +162,16 @@ final class Operator {
     give(
         machine,
         new CeilingCommand.Supersede(jumps),
-        round ->
-            world.outside.schedule(
-                300,
-                () -> {
-                  if (machine.serves()) {
-                    save(
-                        machine,
-                        () -> give(machine, new CeilingCommand.Superseded(round), _ -> {}));
-                  }
-                }));
+        round -> {
+          give(machine, new CeilingCommand.Alive(round), _ -> {});
+          world.outside.schedule(
+              300,
+              () -> {
+                if (machine.serves()) {
+                  finish(machine, round, () -> {});
+                }
+              });
+        });
   }
 
   private void give(Machine machine, CeilingCommand command, Consumer<Long> then) {

@@ -1,6 +1,7 @@
 package interisland.node.recovery;
 
 import interisland.base.health.Refusal;
+import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -17,17 +18,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The calls before and after a backup that voids all earlier ones, and so resets the ceilings. */
 public final class CeilingRoutes implements RouteGroup {
   public static final String SUPERSEDE = "/v1/admin/backup/supersede";
   public static final String SUPERSEDED = "/v1/admin/backup/superseded";
   public static final String ABANDON = "/v1/admin/backup/abandon";
+  public static final String ALIVE = "/v1/admin/backup/alive";
+  public static final String SAVING = "/v1/admin/backup/saving";
   public static final String ROUNDS = "/v1/admin/backup/rounds";
+
+  /** Names the reset that a download is for, and in the reply the one that it must finish. */
+  public static final String ROUND_HEADER = "Interisland-Round";
+
+  /** How long a caller that has shown life may be silent, before a backup abandons its reset. */
+  public static final Duration SILENCE = Duration.ofSeconds(10);
 
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -45,10 +56,12 @@ public final class CeilingRoutes implements RouteGroup {
   public void addTo(Router router) {
     router
         .post(SUPERSEDE, this::supersede, "serials")
-        .post(SUPERSEDED, call -> end(call, CeilingCommand.Superseded::new), "round");
+        .post(SUPERSEDED, call -> tell(call, CeilingCommand.Superseded::new), "round");
     router
         .get(ROUNDS, this::rounds)
-        .post(ABANDON, call -> end(call, CeilingCommand.Abandon::new), "round");
+        .post(ALIVE, call -> tell(call, CeilingCommand.Alive::new), "round")
+        .post(SAVING, call -> tell(call, CeilingCommand.Saving::new), "round")
+        .post(ABANDON, call -> tell(call, CeilingCommand.Abandon::new), "round");
   }
 
   private void rounds(Call call) throws IOException {
@@ -57,10 +70,54 @@ public final class CeilingRoutes implements RouteGroup {
     call.json(200, read(ceilings::rounds));
   }
 
-  /** Returns once the state, and so any backup of it, knows that it has a backup. */
-  void beforeBackup() {
+  /**
+   * Pins a state that knows that it has a backup. If it has ceilings that await one, the reply's
+   * header says so.
+   */
+  PinnedCheckpoint pinForBackup(Call call, Supplier<PinnedCheckpoint> pin) {
     if (read(ceilings::mustHearOfBackup)) {
       var _ = give(new CeilingCommand.BackingUp());
+    }
+    while (true) {
+      long last = read(ceilings::rounds).last();
+      Ceilings.Reset reset = awaitTurn(call.header(ROUND_HEADER));
+      PinnedCheckpoint pinned = pin.get();
+      try {
+        if (read(ceilings::rounds).last() == last) {
+          if (reset != null) {
+            call.setHeader(ROUND_HEADER, Long.toString(reset.round()));
+          }
+          return pinned;
+        }
+      } catch (RuntimeException failure) {
+        pinned.close();
+        throw failure;
+      }
+      pinned.close(); // a reset may have begun meanwhile
+    }
+  }
+
+  /**
+   * Waits while another caller is at work on a reset, and abandons that if it falls silent. Gives
+   * the reset that is left for this backup to finish.
+   */
+  private Ceilings.@Nullable Reset awaitTurn(@Nullable String ownRound) {
+    Ceilings.Reset heard = null;
+    long heardAt = 0;
+    while (true) {
+      Ceilings.Reset reset = read(() -> Optional.ofNullable(ceilings.awaitedReset())).orElse(null);
+      if (reset == null
+          || reset.signsOfLife() == 0
+          || Long.toString(reset.round()).equals(ownRound)) {
+        return reset;
+      }
+      if (!reset.equals(heard)) {
+        heard = reset;
+        heardAt = System.nanoTime();
+      } else if (System.nanoTime() - heardAt > SILENCE.toNanos()) {
+        var _ = give(new CeilingCommand.Abandon(reset.round()));
+      }
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
@@ -79,7 +136,7 @@ public final class CeilingRoutes implements RouteGroup {
     call.json(200, Map.of("round", round));
   }
 
-  private void end(Call call, LongFunction<CeilingCommand> outcome) throws IOException {
+  private void tell(Call call, LongFunction<CeilingCommand> outcome) throws IOException {
     call.grant().require(Right.ADMIN);
     var _ = call.required("round");
     var _ = give(outcome.apply(call.count("round")));

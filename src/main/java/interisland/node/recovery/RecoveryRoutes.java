@@ -119,10 +119,9 @@ public final class RecoveryRoutes implements RouteGroup {
       throw new Refusal(Refusal.Reason.TOO_MANY, MAX_BACKUPS + " backups are under way already");
     }
     try {
-      ceilings.beforeBackup();
       IslandState state = gateway.island().state();
       long now = state.clock().now();
-      try (PinnedCheckpoint pinned = pin()) {
+      try (PinnedCheckpoint pinned = ceilings.pinForBackup(call, this::pin)) {
         requireSound(pinned);
         BackupFile.Label label =
             BackupFile.label(

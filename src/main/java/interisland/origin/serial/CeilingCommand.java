@@ -26,10 +26,22 @@ public sealed interface CeilingCommand extends Command<Long> {
   /** A serial that a zone is about to take. */
   record Jump(Name apex, int serial) {}
 
+  /** The caller that is to save the backup of this roll call is still at work. */
+  record Alive(long round) implements CeilingCommand {}
+
+  /**
+   * A backup with the ceilings of this roll call is about to be put in place, so they can no longer
+   * be taken back.
+   */
+  record Saving(long round) implements CeilingCommand {}
+
   /** The backup that has the ceilings of this roll call is saved, so earlier ones are void. */
   record Superseded(long round) implements CeilingCommand {}
 
-  /** The backup of this roll call has failed, so the earlier ceilings stay. */
+  /**
+   * The backup of this roll call has failed, so the earlier ceilings stay, unless a {@link Saving}
+   * came first.
+   */
   record Abandon(long round) implements CeilingCommand {}
 
   /** If the island has no backup: gives every apex a new ceiling, once every member has it. */

@@ -80,7 +80,19 @@ public final class Ceilings implements StateModule<CeilingCommand> {
         wanted.keySet().forEach(this::requireKnown);
         resetAll(island, wanted);
         island.backups = Backups.TAKEN;
+        island.maybeSaved &= island.awaitsBackup;
         island.awaitsBackup = true;
+        island.signsOfLife = 0;
+      }
+      case CeilingCommand.Alive(long round) -> {
+        if (island.awaitsBackup(round)) {
+          island.signsOfLife++;
+        }
+      }
+      case CeilingCommand.Saving(long round) -> {
+        if (isOpen(island, round)) {
+          island.maybeSaved = true;
+        }
       }
       case CeilingCommand.Superseded(long round) -> superseded(island, round);
       case CeilingCommand.Abandon(long round) -> abandon(island, round);
@@ -107,21 +119,28 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   }
 
   private void superseded(IslandSerials island, long round) {
+    if (isOpen(island, round)) {
+      requireEveryMember(island, round);
+      island.awaitsBackup = false;
+    }
+  }
+
+  /** False if the reset is complete. Refuses if its ceilings are no longer the island's. */
+  private static boolean isOpen(IslandSerials island, long round) {
     if (round > 0 && round == island.settled) {
-      return;
+      return false;
     }
     if (island.pending == null || island.pending != round) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "another `backup --supersede` has begun since this one, so this backup is void");
+          "this backup is void: its new ceilings were taken back, or another `backup --supersede` has begun; run it again");
     }
-    requireEveryMember(island, round);
-    island.awaitsBackup = false;
+    return true;
   }
 
   /** Otherwise later backups would have other ceilings than the earlier ones, which still hold. */
   private void abandon(IslandSerials island, long round) {
-    if (island.pending == null || island.pending != round || !island.awaitsBackup) {
+    if (!island.awaitsBackup(round) || island.maybeSaved) {
       return;
     }
     island.pending = null;
@@ -198,6 +217,23 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   public Rounds rounds() {
     IslandSerials island = IslandSerials.read(state);
     return new Rounds(island.round, island.settled);
+  }
+
+  /**
+   * New ceilings that await their backup. A backup that is taken meanwhile has them too, so it must
+   * either finish the reset or wait for its end. Otherwise it would be restored by other ceilings
+   * than the earlier backups, which still hold.
+   *
+   * @param signsOfLife 0 if the caller gives none, or may have saved its backup. The reset must
+   *     then be finished. Otherwise it is to be abandoned once the number stops rising
+   */
+  public record Reset(long round, long signsOfLife) {}
+
+  public @Nullable Reset awaitedReset() {
+    IslandSerials island = IslandSerials.read(state);
+    return island.pending == null || !island.awaitsBackup
+        ? null
+        : new Reset(island.pending, island.maybeSaved ? 0 : island.signsOfLife);
   }
 
   /** The members that have yet to answer a roll call. */

@@ -63,6 +63,12 @@ final class IslandSerials {
   /** Whether those ceilings also wait for the backup that has them. */
   boolean awaitsBackup;
 
+  /** How often the caller that is to save that backup has shown that it is at work. */
+  long signsOfLife;
+
+  /** Whether a saved backup may have those ceilings already. */
+  boolean maybeSaved;
+
   static IslandSerials read(StateContext state) {
     byte[] row = state.store().get(KEY);
     return row == null ? startingAt(state.epoch()) : Cbor.decode(row, IslandSerials.class);
@@ -73,6 +79,10 @@ final class IslandSerials {
     island.foundedAt = now;
     island.unknown = Line.through(0, Line.ROOM, now).withFloor(0);
     return island;
+  }
+
+  boolean awaitsBackup(long ofRound) {
+    return awaitsBackup && pending != null && pending == ofRound;
   }
 
   void write(Store store) {

@@ -5,10 +5,9 @@ import interisland.node.recovery.BackupFile;
 import interisland.node.recovery.CeilingRoutes;
 import interisland.node.recovery.RecoveryRoutes;
 import interisland.tools.client.ApiClient;
-import interisland.tools.client.ApiException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.HttpURLConnection;
+import java.net.URLConnection;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,7 +17,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,8 +28,6 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Save a running island to one file, which holds its private keys.")
 final class BackupCommand implements Callable<Integer> {
-  private static final int MOST_TRIES = 3;
-
   @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
   private Path file = Path.of("");
 
@@ -52,6 +49,9 @@ final class BackupCommand implements Callable<Integer> {
   @Mixin private final Target target = new Target();
   @Mixin private final Output output = new Output();
 
+  /** The reset of the ceilings that this backup finishes, be it its own or an earlier one's. */
+  private @Nullable CeilingReset reset;
+
   @Override
   public Integer call() throws IOException {
     if ((check && supersede) || (!serials.isEmpty() && !supersede)) {
@@ -69,7 +69,7 @@ final class BackupCommand implements Callable<Integer> {
     result.put("epoch", label.epoch());
     result.put("position", label.position());
     result.put("taken_at", Instant.ofEpochMilli(label.takenAt()).toString());
-    result.put("supersedes", supersede);
+    result.put("supersedes", reset != null);
     output.result(
         result,
         () ->
@@ -79,102 +79,73 @@ final class BackupCommand implements Callable<Integer> {
                     label.island(),
                     result.get("taken_at"),
                     bytes,
-                    supersede
+                    reset != null
                         ? "\nAll earlier backups are void: a restore from one could show older serials."
                         : ""));
     return 0;
   }
 
-  private long beginSuperseding(ApiClient island) throws IOException {
-    output.note("Giving every gateway the new ceilings");
-    String wanted =
-        serials.entrySet().stream()
-            .map(each -> each.getKey() + "=" + each.getValue())
-            .collect(Collectors.joining(","));
-    String path = Order.path(CeilingRoutes.SUPERSEDE, "serials", wanted.isEmpty() ? null : wanted);
-    return island.post(path, new byte[0]).body().path("round").asLong();
-  }
-
-  private record Taken(BackupFile.Label label, long round) {}
-
   private BackupFile.Label take() throws IOException {
     ApiClient island = target.authorized();
-    Taken taken = BackupDraft.replace(file, draft -> download(island, draft));
-    if (supersede) {
-      finishSuperseding(island, taken.round());
-    }
-    return taken.label();
-  }
-
-  /** A call whose reply is lost may have taken effect. Repeating it does no harm. */
-  private void finishSuperseding(ApiClient island, long round) throws IOException {
-    for (int tries = 1; ; tries++) {
+    BackupFile.Label label =
+        BackupDraft.replace(
+            file, draft -> supersede ? supersede(island, draft) : download(island, draft));
+    if (reset != null) {
       try {
-        var _ = island.post(Order.path(CeilingRoutes.SUPERSEDED, "round", round), new byte[0]);
-        return;
+        reset.finish();
       } catch (IOException e) {
-        if (tries == 1
-            && e instanceof ApiException refusal
-            && refusal.status() == HttpURLConnection.HTTP_CONFLICT) {
-          throw e;
-        }
-        if (tries == MOST_TRIES) {
-          throw new Refusal(
-              Refusal.Reason.UNAVAILABLE,
-              "%s is saved, but the island did not confirm its new ceilings (%s). Earlier backups may be void, so keep this one, and run the command again"
-                  .formatted(file, e.getMessage()));
-        }
+        throw new Refusal(
+            Refusal.Reason.UNAVAILABLE,
+            "%s is saved, but the island did not confirm its new ceilings (%s). Earlier backups may be void, so keep this one, and run the command again"
+                .formatted(file, e.getMessage()));
       }
     }
+    return label;
   }
 
-  /** The number of a reset of the ceilings, or 0 if the island still runs an earlier format. */
-  private static long round(ApiClient island, String field) throws IOException {
+  private BackupFile.Label supersede(ApiClient island, Path draft) throws IOException {
+    output.note("Giving every gateway the new ceilings");
+    CeilingReset own = CeilingReset.begin(island, serials);
+    reset = own;
     try {
-      return island.get(CeilingRoutes.ROUNDS, RecoveryRoutes.PATIENCE).body().path(field).asLong(0);
-    } catch (ApiException refusal) {
-      if (refusal.status() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw refusal;
+      Thread signs = own.keepAlive();
+      try {
+        return download(island.withHeader(CeilingRoutes.ROUND_HEADER, "" + own.round()), draft);
+      } finally {
+        signs.interrupt();
       }
-      return 0;
-    }
-  }
-
-  private Taken download(ApiClient island, Path draft) throws IOException {
-    long round = supersede ? beginSuperseding(island) : round(island, "last");
-    try {
-      return new Taken(download(island, draft, round), round);
     } catch (IOException | RuntimeException failure) {
-      if (supersede) {
-        abandon(island, round);
+      try {
+        own.abandon();
+      } catch (IOException e) {
+        output.note(
+            "The next backup will deal with the new ceilings, as they could not be taken back: "
+                + e.getMessage());
       }
       throw failure;
     }
   }
 
-  private void abandon(ApiClient island, long round) {
-    try {
-      var _ = island.post(Order.path(CeilingRoutes.ABANDON, "round", round), new byte[0]);
-    } catch (IOException e) {
-      output.note(
-          "The new ceilings could not be taken back, so run the command again before any other backup: "
-              + e.getMessage());
-    }
-  }
-
-  private BackupFile.Label download(ApiClient island, Path draft, long round) throws IOException {
+  private BackupFile.Label download(ApiClient island, Path draft) throws IOException {
+    long round = reset != null ? reset.round() : CeilingReset.last(island);
     output.note("Waiting for a checkpoint, and copying it");
-    try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE);
-        InputStream in = island.download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
+    URLConnection reply = island.beginDownload(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE);
+    try (InputStream in = reply.getInputStream();
+        FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
       in.transferTo(Channels.newOutputStream(out));
       out.force(true);
     }
     output.note("Checking the copy");
     BackupFile.Label label = BackupFile.check(draft);
-    if (round(island, "settled") > round) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "a `backup --supersede` finished first and made this backup void, so it was not saved; run it again");
+
+    long unfinished = reply.getHeaderFieldLong(CeilingRoutes.ROUND_HEADER, 0);
+    if (reset == null && unfinished != 0) {
+      output.note("This backup finishes an earlier `backup --supersede`");
+      reset = new CeilingReset(island, unfinished);
+    }
+    CeilingReset.requireNoneSince(island, Math.max(round, reset == null ? 0 : reset.round()));
+    if (reset != null) {
+      reset.saving();
     }
     return label;
   }
