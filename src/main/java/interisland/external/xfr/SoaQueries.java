@@ -4,6 +4,7 @@ import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,8 @@ import org.xbill.DNS.Type;
  * permission to query. Any thread may call.
  */
 final class SoaQueries {
+  private static final String NO_AUTHORITY = "it is not authoritative for the zone";
+
   final DnsClient client;
   final Failover failover;
 
@@ -38,17 +41,38 @@ final class SoaQueries {
   }
 
   /**
-   * Asks one address for its SOA. If the query is refused, it takes the SOA that opens an IXFR from
-   * ours.
+   * Asks one address for its SOA. If it declines that query, the SOA is the one that opens an IXFR
+   * from ours, or else an AXFR. If all fail, it ends as the IXFR did.
    */
   CompletableFuture<Rr> ask(Server primary, Name apex, @Nullable Rr held) {
-    return query(primary, client.newQuery(apex, Type.SOA))
-        .exceptionallyCompose(
-            failure ->
-                held != null && Failures.cause(failure) instanceof Refusal
-                    ? client.askOverTcp(primary, ixfr(client, held))
-                    : CompletableFuture.failedFuture(failure))
-        .thenApply(reply -> soaIn(reply, apex));
+    CompletableFuture<Rr> queried =
+        query(primary, client.newQuery(apex, Type.SOA))
+            .thenApply(reply -> soaIn(requireAuthoritative(reply), apex));
+    return held == null
+        ? queried
+        : queried.exceptionallyCompose(
+            failure -> isDeclined(failure) ? askByTransfer(primary, held) : queried);
+  }
+
+  private CompletableFuture<Rr> askByTransfer(Server primary, Rr held) {
+    CompletableFuture<Rr> incremental = opening(primary, ixfr(client, held), held.owner());
+    return incremental.exceptionallyCompose(
+        failure ->
+            isDeclined(failure)
+                ? opening(primary, client.newQuery(held.owner(), Type.AXFR), held.owner())
+                    .exceptionallyCompose(_ -> incremental)
+                : incremental);
+  }
+
+  /** No cache gives a transfer, so this needs no AA flag. Knot sets none before 3.4.11. */
+  private CompletableFuture<Rr> opening(Server primary, Message transfer, Name apex) {
+    return client.askOverTcp(primary, transfer).thenApply(reply -> soaIn(reply, apex));
+  }
+
+  /** Whether the server is there, and may give its SOA in another way. */
+  private static boolean isDeclined(Throwable failure) {
+    Throwable cause = Failures.cause(failure);
+    return cause instanceof Refusal || cause instanceof EOFException;
   }
 
   private CompletableFuture<Message> query(Server primary, Message query) {
@@ -80,14 +104,19 @@ final class SoaQueries {
     return Failures.cause(failure) instanceof IOException;
   }
 
+  private static Message requireAuthoritative(Message reply) {
+    if (!reply.getHeader().getFlag(Flags.AA)) {
+      throw DnsClient.unsound(NO_AUTHORITY);
+    }
+    return reply;
+  }
+
   private static Rr soaIn(Message reply, Name apex) {
     for (org.xbill.DNS.Record record : reply.getSection(Section.ANSWER)) {
-      if (record instanceof SOARecord soa
-          && Name.of(soa.getName()).equals(apex)
-          && reply.getHeader().getFlag(Flags.AA)) {
+      if (record instanceof SOARecord soa && Name.of(soa.getName()).equals(apex)) {
         return Rr.of(soa);
       }
     }
-    throw DnsClient.unsound("it is not authoritative for the zone");
+    throw DnsClient.unsound(NO_AUTHORITY);
   }
 }

@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.dns.Rr;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ public final class ScriptedDialer implements Dialer {
 
   /** The requests that get no outcome until {@link #timeOut}. */
   public Predicate<Message> hangs = _ -> false;
+
+  /** The requests on which the server closes the connection. */
+  public Predicate<Message> hangsUp = _ -> false;
 
   /** The hosts that have a script of their own. */
   public final Map<String, Function<Message, List<Message>>> scripts = new HashMap<>();
@@ -80,6 +84,9 @@ public final class ScriptedDialer implements Dialer {
     }
     try {
       requests.add(new Message(request));
+      if (hangsUp.test(requests.getLast())) {
+        throw new EOFException("it closed the connection");
+      }
       if (hangs.test(requests.getLast())) {
         hanging.add(new CompletableFuture<>());
         return hanging.getLast();
