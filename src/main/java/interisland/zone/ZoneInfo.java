@@ -58,8 +58,13 @@ public record ZoneInfo(
   public long credibleAt(long now) {
     long aheadMs = confirmedAt - now;
     return aheadMs > AgreedTime.TOLERANCE_MS
-        ? Math.max(0, now - Math.max(aheadMs, 2 * Math.min(staleAfterMs, now)))
+        ? Math.clamp(now - aheadMs, 0, pastBoundAt(now))
         : confirmedAt;
+  }
+
+  /** A time of confirmation that makes the zone stale now, on every island. */
+  public long pastBoundAt(long now) {
+    return Math.max(0, now - 2 * Math.min(staleAfterMs, now));
   }
 
   /** Whether every lookup must miss. */

@@ -368,6 +368,12 @@ final class FollowedZones {
     }
   }
 
+  /** Dates a zone well past its bound, so that every island marks its answers stale. */
+  void outdate(Name apex) {
+    ZoneInfo info = requireNonNull(get(apex)).info();
+    setInfo(apex, info.withConfirmedAt(info.pastBoundAt(replica.time())));
+  }
+
   /** Lets a newer copy take the place of the serials before it, until the zone is up to date. */
   void allowSkipping(Name apex) {
     rewound.put(apex, false);

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +68,11 @@ public final class Refresher {
    */
   private final Set<Name> doubted = new HashSet<>();
 
-  /** When each source was last taken whole, if that was in this lead. */
-  private final Map<Name, Long> copiedAt = new HashMap<>();
+  /** When sources were asked for whole, if that is still to be reported. */
+  private final SequencedMap<Name, Long> copiedAt = new LinkedHashMap<>();
+
+  /** Those of the last report, which the log may not have applied yet. */
+  private Map<Name, Long> copiedLately = Map.of();
 
   /** The sources that await `resume`, and the version of the suffixes when they were last due. */
   private final SequencedSet<Name> barred = new LinkedHashSet<>();
@@ -173,6 +174,7 @@ public final class Refresher {
       unreported.clear();
       rounds.abandon();
       copiedAt.clear();
+      copiedLately = Map.of();
       barred.clear();
       scheduleAll();
     }
@@ -226,7 +228,6 @@ public final class Refresher {
   private CompletableFuture<Agenda.Next> check(String primary, Name apex) {
     Source source = upstream.source(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
-      copiedAt.remove(apex);
       Objects.requireNonNull(offers).forget(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
@@ -278,26 +279,22 @@ public final class Refresher {
 
   /**
    * A primary can go back and pass our serial between two checks, which only its records show. So
-   * each zone is compared whole once in its bound, and after a gap in its checks, but at most
-   * hourly. A leader that has yet to do so waits for a time that the zone's name fixes, so that
-   * changes of leader neither put it off for good nor hasten it.
+   * each zone is compared whole twice in its bound, and after a gap in its checks, but at most
+   * hourly.
    */
   private boolean isAuditDue(Source source, long now) {
     Upstream.Standing standing = standing(source);
-    long period = Math.max(LEAST_AUDIT_PERIOD_MS, standing.staleAfterMs());
+    long period = Math.max(LEAST_AUDIT_PERIOD_MS, standing.staleAfterMs() / 2);
     RefreshFailure trouble = standing.trouble();
     boolean afterGap =
         trouble != null
             ? trouble.kind() == RefreshFailure.Kind.UNREACHABLE
             : now - standing.confirmedAt()
                 > 2 * timer(source, REFRESH_FROM_END) + AgreedTime.TOLERANCE_MS;
-    Long last = copiedAt.get(source.apex());
-    if (last != null && last <= now) {
-      return now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
-    }
-    long phase =
-        Math.floorMod(new SplittableRandom(source.apex().toString().hashCode()).nextLong(), period);
-    return afterGap || (now + phase) / period > (standing.confirmedAt() + phase) / period;
+    Name apex = source.apex();
+    Long last =
+        copiedAt.getOrDefault(apex, copiedLately.getOrDefault(apex, upstream.copiedAt(apex)));
+    return last == null || last > now || now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
   }
 
   private void note(Source source, Throwable failure, Check check) {
@@ -326,6 +323,7 @@ public final class Refresher {
     }
     if (!trouble.equals(standing(source).trouble())
         || upstream.lacksPlace(source)
+        || upstream.passesForFresh(source, trouble, replica.clock().now())
         || (!source.catalog() && upstream.zones.isMisdated(source.apex(), replica.clock().now()))) {
       unreported.put(source.apex(), new Failed(source.apex(), trouble, check.beganAt));
     }
@@ -350,12 +348,12 @@ public final class Refresher {
 
   private @Nullable Report nextReport() {
     long now = replica.loop().nanos();
-    if (unreported.isEmpty()
-        || (unreported.size() < ZONES_A_COMMAND && now - reportedAt < REPORT_PAUSE_NANOS)) {
+    int waiting = Math.max(unreported.size(), copiedAt.size());
+    if (waiting == 0 || (waiting < ZONES_A_COMMAND && now - reportedAt < REPORT_PAUSE_NANOS)) {
       return null;
     }
     reportedAt = now;
-    Report report = new Report(new ArrayList<>(), new ArrayList<>());
+    Report report = new Report(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     for (int i = 0; i < ZONES_A_COMMAND && !unreported.isEmpty(); i++) {
       Object outcome = unreported.pollFirstEntry().getValue();
       if (outcome instanceof Confirmed confirmed) {
@@ -364,6 +362,11 @@ public final class Refresher {
         report.failed().add((Failed) outcome);
       }
     }
+    while (report.copied().size() < ZONES_A_COMMAND && !copiedAt.isEmpty()) {
+      var copied = copiedAt.pollFirstEntry();
+      report.copied().put(copied.getKey(), copied.getValue());
+    }
+    copiedLately = report.copied();
     return report;
   }
 }

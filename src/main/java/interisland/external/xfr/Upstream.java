@@ -75,6 +75,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    */
   private final MirroredTable<Name, Boolean> doubted;
 
+  /** When each source's primary was last asked for a whole copy. */
+  private final MirroredTable<Name, Long> copiedAt;
+
   final OwnSuffixes suffixes;
   private final FollowedPlaces places;
   final FollowedZones zones;
@@ -121,6 +124,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     catalogs = new Catalogs(replica, keyspace().key(2), keyspace().key(8), keyspace().key(16));
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
+    copiedAt = new MirroredTable<>(store, keyspace().key(17), Name.class, Long.class);
     ignored = new IgnoredMembers(store, keyspace().key(10));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
@@ -197,6 +201,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return doubted.get(apex) != null;
   }
 
+  @Nullable Long copiedAt(Name apex) {
+    return copiedAt.get(apex);
+  }
+
   /** Has the zone checked at once, if it follows a primary. */
   public void makeDue(Name apex) {
     Source source = sources.get(apex);
@@ -228,6 +236,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     secondaries.reload();
     troubles.reload();
     doubted.reload();
+    copiedAt.reload();
     ignored.reload();
     sourceCount = sources.all().size();
     reloads++;
@@ -340,6 +349,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Report report -> {
         report.confirmed().forEach(this::confirm);
         report.failed().forEach(this::fail);
+        report.copied().forEach((apex, at) -> copiedAt.put(apex, source(apex) == null ? null : at));
       }
     }
     return List.of();
@@ -388,6 +398,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.forget(apex);
     departures.left(apex);
     doubted.put(apex, null);
+    copiedAt.put(apex, null);
     if (old.catalog()) {
       suffixes.setUnread(apex, false);
       ignored.of(apex).forEach(member -> ignored.remove(member.apex(), apex));
@@ -587,6 +598,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       if (isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
       }
+      if (passesForFresh(source, failed.trouble(), replica.time())) {
+        zones.outdate(failed.apex());
+      }
     }
   }
 
@@ -596,6 +610,18 @@ public final class Upstream implements StateModule<UpstreamCommand> {
    */
   private long lastConfirmed(Standing standing) {
     return standing.confirmedAt > replica.time() ? 0 : standing.confirmedAt;
+  }
+
+  /**
+   * Whether a zone is not stale, though its primary is known to have another version. An address
+   * that lags behind a silent one shows no such thing.
+   */
+  boolean passesForFresh(Source source, RefreshFailure trouble, long now) {
+    Zone zone = source.catalog() ? null : zones.get(source.apex());
+    return trouble.kind() == RefreshFailure.Kind.BEHIND
+        && zone != null
+        && zone.info().confirmedAt() != 0
+        && !replica.zones().snapshot().isStale(zone, now);
   }
 
   /** Whether a failed check must keep the zone above from denying this one's names. */

@@ -117,8 +117,13 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   /** Holds a removal, ahead of the additions that came with it. */
   record Holding(Source catalog, Hold held, long revision) implements UpstreamCommand {}
 
-  /** The checks that changed no records, many to a log entry. */
-  record Report(List<Confirmed> confirmed, List<Failed> failed) implements UpstreamCommand {}
+  /**
+   * The checks that changed no records, many to a log entry.
+   *
+   * @param copied when checks began that asked for a whole copy
+   */
+  record Report(List<Confirmed> confirmed, List<Failed> failed, SortedMap<Name, Long> copied)
+      implements UpstreamCommand {}
 
   /** The primary had this serial at this mission time. */
   record Confirmed(Name apex, int serial, long at) {}

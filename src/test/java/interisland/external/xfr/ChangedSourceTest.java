@@ -10,12 +10,16 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.file.RecordText;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** An equal serial proves nothing once the primary has gone back, or is another source. */
@@ -131,8 +135,28 @@ class ChangedSourceTest {
     assertThat(unseen.alarms()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneIsComparedTwiceInALongBoundWhoeverLeads(boolean restarts, @TempDir Path folder)
+      throws IOException {
+    long boundMs = 24 * Rig.REFRESH_MS;
+    rig.order(new OwnZoneCommand.SetBound(EARTH, boundMs));
+    for (int half = 1; half <= 4; half++) {
+      rig.scheduler.runFor(boundMs / 2 - 2 * Rig.REFRESH_MS);
+      if (restarts) {
+        rig.replica.restart(Files.createDirectory(folder.resolve("life" + half)));
+      }
+      rig.scheduler.runFor(5000);
+      assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(half);
+      for (long waited = 0; rig.dialer.count(Type.AXFR) == half; waited += 1000) {
+        assertThat(waited).isLessThanOrEqualTo(3 * Rig.REFRESH_MS);
+        rig.scheduler.runFor(1000);
+      }
+    }
+  }
+
   @Test
-  void aSoundZoneIsComparedOnceInItsBound() {
+  void aSoundZoneIsComparedAtMostHourly() {
     Rig sound = new Rig();
     sound.serve("earth.", 4);
     sound.follow("earth.", false);

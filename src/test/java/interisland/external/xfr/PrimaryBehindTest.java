@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
@@ -90,6 +91,20 @@ class PrimaryBehindTest {
     publish(9);
     assertThat(rig.alarms()).containsExactly("primary-behind");
     assertThat(status("earth.", Type.SOA)).isEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  void itIsStaleFromTheAlarmUntilThePrimaryIsMended() {
+    publish(9);
+    assertThat(rig.ageMs()).isGreaterThan(Rig.BOUND_MS);
+    assertThat(rig.infoChanges).contains(EARTH);
+
+    rig.order(new OwnZoneCommand.SetBound(EARTH, 10 * Rig.BOUND_MS));
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(rig.ageMs()).isGreaterThan(10 * Rig.BOUND_MS);
+
+    publish(11);
+    assertThat(rig.ageMs()).isLessThan(Rig.REFRESH_MS);
   }
 
   private Answer.Status status(String name, int type) {
