@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** What {@link Zones} knows of islands, as it is saved: their claims, and when each was heard. */
-record Origins(List<Claim> claims, Map<String, Long> confirmations) {
+/**
+ * What {@link Zones} knows of islands, as it is saved: their claims and caveats, and when each was
+ * heard.
+ */
+record Origins(List<Claim> claims, List<Caveat> caveats, Map<String, Long> confirmations) {
   /** In the order of their stored codes. */
   private static final List<Claim.State> STATES =
       List.of(
@@ -29,16 +32,23 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   /** Added to a state's code if the claim's two lists of names follow. */
   private static final int WITH_NAMES = 64;
 
+  /** A caveat is stored among the claims, with this code in place of a state's. */
+  private static final int CAVEAT = WITH_NAMES - 1;
+
   static Origins of(TableZones zones) {
-    return new Origins(zones.claims(), zones.confirmations());
+    return new Origins(zones.claims(), zones.caveats(), zones.confirmations());
   }
 
   static Origins read(ByteReader in) {
-    Origins origins = new Origins(new ArrayList<>(), new HashMap<>());
+    Origins origins = new Origins(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     for (long left = in.varint(); left > 0; left--) {
       Name suffix = Name.fromWire(in.sized());
       String island = in.text();
       int code = in.count(WITH_NAMES + STATES.size() - 1);
+      if (code == CAVEAT) {
+        origins.caveats.add(new Caveat(suffix, island));
+        continue;
+      }
       if (code % WITH_NAMES >= STATES.size()) {
         throw new MalformedException("a claim has an unknown state");
       }
@@ -61,7 +71,8 @@ record Origins(List<Claim> claims, Map<String, Long> confirmations) {
   }
 
   ByteWriter write(ByteWriter out) {
-    out.varint(claims.size());
+    out.varint(caveats.size() + claims.size());
+    caveats.forEach(each -> out.sized(each.name().wire()).text(each.island()).varint(CAVEAT));
     for (Claim claim : claims) {
       out.sized(claim.suffix().wire()).text(claim.island());
       int code = STATES.indexOf(claim.state());

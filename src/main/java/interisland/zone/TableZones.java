@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class TableZones implements Zones {
   private final NameTrie<TableZone> zones;
   private final NameTrie<Claim> claims;
+  private final NameTrie<List<Caveat>> caveats;
   private final Map<String, Long> confirmations;
   private final Ancestors aboveZones;
   private final Ancestors aboveClaims;
@@ -18,6 +19,7 @@ final class TableZones implements Zones {
   TableZones(
       NameTrie<TableZone> zones,
       NameTrie<Claim> claims,
+      NameTrie<List<Caveat>> caveats,
       Map<String, Long> confirmations,
       Ancestors aboveZones,
       Ancestors aboveClaims) {
@@ -26,6 +28,7 @@ final class TableZones implements Zones {
 
     this.zones = zones;
     this.claims = claims;
+    this.caveats = caveats;
     this.confirmations = confirmations;
   }
 
@@ -63,6 +66,16 @@ final class TableZones implements Zones {
       }
     }
     return null;
+  }
+
+  @Override
+  public List<Caveat> caveatsAt(byte[] name, int from, int to) {
+    List<Caveat> found = caveats.get(name, from, to);
+    return found == null ? List.of() : found;
+  }
+
+  List<Caveat> caveats() {
+    return caveats.values().stream().flatMap(List::stream).toList();
   }
 
   @Override

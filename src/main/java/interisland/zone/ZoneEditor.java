@@ -92,6 +92,8 @@ public interface ZoneEditor {
 
   void setClaims(List<Claim> claims);
 
+  void setCaveat(Caveat caveat, boolean stands);
+
   void setConfirmedAt(String origin, long time);
 
   /**

@@ -1,6 +1,7 @@
 package interisland.zone;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import interisland.base.time.Loop;
 import interisland.dns.Name;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +65,7 @@ public final class ZoneTables implements ZoneEditor {
   private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
+  private NameTrie<List<Caveat>> caveats = new NameTrie<>();
   private Ancestors aboveZones = Ancestors.NONE;
   private Ancestors aboveClaims = Ancestors.NONE;
   private Map<String, Long> confirmations = new HashMap<>();
@@ -215,6 +218,22 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   @Override
+  public void setCaveat(Caveat caveat, boolean stands) {
+    requireOwner.run();
+    Name name = caveat.name();
+    List<Caveat> here =
+        new ArrayList<>(requireNonNullElse(caveats.get(name.wire(), 0, name.length()), List.of()));
+    here.remove(caveat);
+    if (stands) {
+      here.add(caveat);
+      here.sort(Comparator.comparing(Caveat::island));
+    }
+    caveats = caveats.with(name, here.isEmpty() ? null : List.copyOf(here));
+    changes.originsChanged();
+    snapshot = null;
+  }
+
+  @Override
   public void setConfirmedAt(String origin, long time) {
     requireOwner.run();
     if (confirmationsShared) {
@@ -314,6 +333,7 @@ public final class ZoneTables implements ZoneEditor {
     List.copyOf(held.keySet()).forEach(this::remove);
     drafted.held.forEach(this::add);
     claims = drafted.claims;
+    caveats = drafted.caveats;
     aboveClaims = drafted.aboveClaims;
     confirmations = drafted.confirmations;
     changes = new ZoneChanges();
@@ -366,13 +386,15 @@ public final class ZoneTables implements ZoneEditor {
         zones = zones.with(apex, zone == null ? null : zone.freeze());
       }
       confirmationsShared = true;
-      snapshot = new TableZones(zones, claims, confirmations, aboveZones, aboveClaims);
+      snapshot = new TableZones(zones, claims, caveats, confirmations, aboveZones, aboveClaims);
     }
     return snapshot;
   }
 
   private void take(Origins origins) {
     setClaims(origins.claims());
+    caveats = new NameTrie<>();
+    origins.caveats().forEach(caveat -> setCaveat(caveat, true));
     confirmations = origins.confirmations();
   }
 

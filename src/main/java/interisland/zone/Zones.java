@@ -34,6 +34,9 @@ public interface Zones {
   /** In an order that depends only on which claims there are. */
   List<Claim> claims();
 
+  /** The caveats at this very name, found without allocating. */
+  List<Caveat> caveatsAt(byte[] name, int from, int to);
+
   /** Whether a zone or a suffix begins strictly below a lower-case wire name. */
   boolean hasCutBelow(byte[] name, int length);
 

@@ -17,7 +17,8 @@ class ClaimTest {
         Stream.of(Claim.State.values())
             .map(state -> new Claim(Name.of("earth"), "earth", state))
             .toList();
-    Origins origins = new Origins(claims, Map.of());
+    Origins origins =
+        new Origins(claims, List.of(new Caveat(Name.of("shop.earth."), "earth")), Map.of());
     byte[] saved = origins.write(new ByteWriter()).toBytes();
     assertThat(Origins.read(new ByteReader(saved))).isEqualTo(origins);
   }

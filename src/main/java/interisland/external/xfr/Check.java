@@ -86,7 +86,7 @@ final class Check {
   private final Failover failover;
   private final HeapShare.Lease heap;
   private final DnsClient client;
-  private final Source source;
+  final Source source;
   private final Name apex;
   private final Advances advances;
 
@@ -104,6 +104,11 @@ final class Check {
 
   /** The one of two addresses that gave this check no SOA. */
   @Nullable Server unheard;
+
+  /** What the primary last offered this check, and the whole copy that it gave. */
+  Offers.@Nullable Offer offered;
+
+  @Nullable Zone copy;
 
   /** The addresses that have what this check is to take. */
   private Server primary;
@@ -414,6 +419,7 @@ final class Check {
               }
               if (zone.equals(source)) {
                 unheard = offer.unheard();
+                offered = offer;
               }
               return offer;
             });
@@ -445,7 +451,21 @@ final class Check {
     Message query = client.newQuery(zone.apex(), Type.AXFR);
     return failover
         .ask(addresses, address -> read(address, query, reader(zone, OptionalInt.empty())))
-        .thenApply(result -> ((Whole) result).zone());
+        .thenApply(
+            result -> {
+              Zone whole = ((Whole) result).zone();
+              if (zone.equals(source)) {
+                copy = whole;
+              }
+              return whole;
+            });
+  }
+
+  /** The primary's whole version, whatever its serial. */
+  CompletableFuture<Zone> anyCopy() {
+    return copy != null
+        ? completedFuture(copy)
+        : transfer(offered == null ? primary : offered.from(), source);
   }
 
   /** Asks for an IXFR. It fails as {@link Stuck} if deltas began, and broke off or did not fit. */

@@ -81,6 +81,7 @@ public final class Refresher {
 
   private final HeapShare heap;
   private final CatalogRounds rounds;
+  private final RefusedVersions refused;
   private final LeaderTask reporting;
   private @Nullable Name lastIgnored;
   private @Nullable Offers offers;
@@ -99,6 +100,7 @@ public final class Refresher {
     this.replica = replica;
     this.upstream = upstream;
     rounds = new CatalogRounds(upstream::makeDue);
+    refused = new RefusedVersions(replica, upstream);
     reporting = new LeaderTask(replica, this::nextReport);
     inbox = new NotifyInbox(replica, upstream);
     upstream.onDue(
@@ -173,6 +175,7 @@ public final class Refresher {
       agendas.clear();
       unreported.clear();
       rounds.abandon();
+      refused.forgetAll();
       copiedAt.clear();
       copiedLately = Map.of();
       barred.clear();
@@ -229,6 +232,7 @@ public final class Refresher {
     Source source = upstream.source(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
       Objects.requireNonNull(offers).forget(apex);
+      refused.forget(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     if (upstream.suffixes.bars(apex)) {
@@ -245,6 +249,15 @@ public final class Refresher {
         new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt)))
+        .exceptionallyComposeAsync(
+            failure ->
+                troubleOf(failure, check).kind() == RefreshFailure.Kind.BEHIND
+                    ? refused
+                        .examine(check)
+                        .handle((_, _) -> failure)
+                        .thenCompose(CompletableFuture::failedFuture)
+                    : CompletableFuture.failedFuture(failure),
+            replica.loop())
         .handleAsync(
             (confirmed, failure) -> {
               lease.release();
@@ -266,6 +279,7 @@ public final class Refresher {
               }
               if (inDoubt) {
                 doubted.remove(apex);
+                refused.forget(apex);
               }
               if (confirmed && held != null) {
                 unreported.put(apex, new Confirmed(apex, Serials.of(held), check.beganAt));
@@ -297,10 +311,7 @@ public final class Refresher {
     return last == null || last > now || now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
   }
 
-  private void note(Source source, Throwable failure, Check check) {
-    if (Check.isOurs(failure)) {
-      return;
-    }
+  private static RefreshFailure troubleOf(Throwable failure, Check check) {
     Throwable cause = Failures.cause(failure);
     RefreshFailure.Kind kind =
         switch (cause) {
@@ -310,10 +321,16 @@ public final class Refresher {
           default -> RefreshFailure.Kind.FAILED;
         };
     Server unheard = check.unheard;
-    RefreshFailure trouble =
-        kind == RefreshFailure.Kind.BEHIND && unheard != null
-            ? RefreshFailure.lagging(unheard)
-            : new RefreshFailure(kind, DnsClient.explain(cause));
+    return kind == RefreshFailure.Kind.BEHIND && unheard != null
+        ? RefreshFailure.lagging(unheard)
+        : new RefreshFailure(kind, DnsClient.explain(cause));
+  }
+
+  private void note(Source source, Throwable failure, Check check) {
+    if (Check.isOurs(failure)) {
+      return;
+    }
+    RefreshFailure trouble = troubleOf(failure, check);
     if (Upstream.isBehind(trouble)) {
       doubted.add(source.apex());
     } else if (unreported.get(source.apex()) instanceof Failed earlier

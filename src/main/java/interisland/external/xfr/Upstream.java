@@ -201,6 +201,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return doubted.get(apex) != null;
   }
 
+  boolean isLacking(Name apex) {
+    return places.isLacking(apex);
+  }
+
   @Nullable Long copiedAt(Name apex) {
     return copiedAt.get(apex);
   }
@@ -315,13 +319,14 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       case Notified notified -> notified.zones().forEach(this::makeDue);
       case UpstreamCommand.CheckAll _ -> allDue.run();
       case UpstreamCommand.HadFollowed had -> had.serials().forEach(zones::hadFollowed);
-      case Install install -> install(install.source(), () -> zones.install(install));
+      case Install install ->
+          install(install.source(), install.confirmedAt(), () -> zones.install(install));
       case UpstreamCommand.CopyPart part -> {
         requireCurrent(part.source());
         zones.keep(part);
       }
       case UpstreamCommand.InstallParts install ->
-          install(install.source(), () -> zones.install(install));
+          install(install.source(), install.confirmedAt(), () -> zones.install(install));
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case UpstreamCommand.Seen(Source catalog, int serial) -> {
@@ -329,6 +334,13 @@ public final class Upstream implements StateModule<UpstreamCommand> {
           throw FollowedZones.overtaken();
         }
         catalogs.see(catalog.apex(), serial);
+      }
+      case UpstreamCommand.Lacking(Source source, List<Name> names, long at) -> {
+        requireCurrent(source);
+        if (isLatest(source, at)) {
+          doubted.put(source.apex(), true);
+          places.setLacking(source.apex(), names);
+        }
       }
       case Enrol enrol -> enrol(enrol);
       case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);
@@ -343,7 +355,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         catalogs.put(done.catalog().apex(), done.soa(), done.confirmedAt(), done.ignored());
         departures.hold(done.catalog().apex(), done.held());
         troubles.set(done.catalog(), null);
-        doubted.put(done.catalog().apex(), null);
+        endDoubt(done.catalog().apex());
         settleCatalogs();
       }
       case Report report -> {
@@ -376,6 +388,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.set(source, null);
     if (!source.catalog()) {
       zones.attach(source, old);
+      awaitFirstCopy(apex);
       if (zones.get(apex) == null && suffixes.awaitsOrder(apex)) {
         zones.markRestored(apex); // the order repeats one that came after the backup
       }
@@ -397,7 +410,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     catalogs.forget(apex);
     departures.forget(apex);
     departures.left(apex);
-    doubted.put(apex, null);
+    endDoubt(apex);
     copiedAt.put(apex, null);
     if (old.catalog()) {
       suffixes.setUnread(apex, false);
@@ -438,14 +451,16 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return rewound;
   }
 
-  private void install(Source source, Runnable change) {
+  private void install(Source source, long confirmedAt, Runnable change) {
     requireCurrent(source);
     federation.get().requireOrigin(source.apex(), replica);
     if (zones.isOtherwiseHeld(source.apex())) {
       throw new Refusal(Refusal.Reason.CONFLICT, source.apex() + " is in other use here");
     }
     change.run();
-    doubted.put(source.apex(), null);
+    if (confirmedAt != 0) {
+      endDoubt(source.apex());
+    }
     troubles.set(source, null);
     settleCatalogs();
   }
@@ -465,7 +480,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     requireCurrent(advance.source());
     int serial = change.getAsInt();
     if (advance.confirmedAt() != 0) {
-      doubted.put(advance.source().apex(), null);
+      endDoubt(advance.source().apex());
       confirm(new Confirmed(advance.source().apex(), serial, advance.confirmedAt()));
     }
   }
@@ -586,14 +601,14 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   /** Notes a failed check, unless a later check has confirmed the zone meanwhile. */
   private void fail(Failed failed) {
     Source source = sources.get(failed.apex());
-    if (source != null
-        && lastConfirmed(standing(source, replica.zones().snapshot())) <= failed.at()) {
+    if (source != null && isLatest(source, failed.at())) {
       troubles.set(source, failed.trouble());
       if (!source.catalog()) {
         zones.mendDate(failed.apex());
-      }
-      if (lacksPlace(source)) {
-        places.reserve(failed.apex());
+        awaitFirstCopy(failed.apex());
+        if (places.mayReserve(failed.apex())) {
+          places.reserve(failed.apex());
+        }
       }
       if (isBehind(failed.trouble())) {
         doubted.put(failed.apex(), true);
@@ -626,7 +641,26 @@ public final class Upstream implements StateModule<UpstreamCommand> {
 
   /** Whether a failed check must keep the zone above from denying this one's names. */
   boolean lacksPlace(Source source) {
-    return !source.catalog() && places.mayReserve(source.apex());
+    Name apex = source.apex();
+    return !source.catalog()
+        && (places.mayReserve(apex) || (zones.get(apex) == null && !places.isLacking(apex)));
+  }
+
+  private void awaitFirstCopy(Name apex) {
+    if (zones.get(apex) == null) {
+      places.setLacking(apex, List.of(apex));
+    }
+  }
+
+  /** What is here is the primary's version, or has no primary any more. */
+  private void endDoubt(Name apex) {
+    doubted.put(apex, null);
+    places.setLacking(apex, List.of());
+  }
+
+  /** Whether no check that began later has confirmed the source. */
+  private boolean isLatest(Source source, long beganAt) {
+    return lastConfirmed(standing(source, replica.zones().snapshot())) <= beganAt;
   }
 
   /** A member goes unasked once it has moved. An operator's own order to follow a zone stands. */

@@ -77,6 +77,12 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    */
   record Part(Advance advance, long series, int index, boolean last) implements UpstreamCommand {}
 
+  /**
+   * The names that a refused version of a zone or a catalog adds, as found by a check that began at
+   * this mission time.
+   */
+  record Lacking(Source source, List<Name> names, long at) implements UpstreamCommand {}
+
   /** A primary has shown this serial of a catalog, so no older version may be taken. */
   record Seen(Source catalog, int serial) implements UpstreamCommand {}
 

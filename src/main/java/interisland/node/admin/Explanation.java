@@ -12,6 +12,7 @@ import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.LocalZones;
 import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
+import interisland.zone.lookup.UnknownCuts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -236,6 +237,13 @@ final class Explanation {
       return new Verdict(
           origin + " was restored or rebuilt, and nothing is taken from there until it is adopted.",
           "Run `interisland adopt " + origin + "`.");
+    }
+    if (UnknownCuts.awaitsCaveat(zones, anchor)) {
+      return new Verdict(
+          "The zone here lacks it, but "
+              + origin
+              + " may yet get it from a primary, or from a site that a restore forgot.",
+          "See the alarms in `interisland status` at " + origin + ".");
     }
     if (Misses.awaitsCuts(zones, anchor)) {
       return new Verdict(

@@ -452,6 +452,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     Tenures tenures = registry().tenures;
     return (context.suffixes().isClosed(name) && !tenures.isElsewhere(name))
         || tenures.isAwaited(name)
+        || tenures.caveats.holdsBack(name, this::isHidden)
         || (context.suffixes().mayLackCuts()
             && UnknownCuts.doubtedZone(context.editor().snapshot(), name, this::isHidden) != null);
   }

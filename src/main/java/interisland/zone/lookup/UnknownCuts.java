@@ -4,48 +4,93 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.zone.Caveat;
 import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zone denies a name only if no other zone can lie between them. Otherwise the name misses, until
- * the claim over it changes. Any thread may call.
+ * A zone denies a name only if no other zone can lie between them, and no {@link Caveat} does.
+ * Otherwise the name misses, until the claim over it changes or the caveat ends. Any thread may
+ * call.
  */
 public final class UnknownCuts {
   private UnknownCuts() {}
 
-  /** The zone that lacks the name and may not deny it, if that is why the name misses. */
+  /** The zone that lacks the name and may not deny it, if unknown cuts are why the name misses. */
   public static @Nullable Zone doubtedZone(Zones zones, Name name) {
     return doubtedZone(zones, name, _ -> false);
   }
 
   /** The same as another island sees it, for which the hidden zones do not exist. */
   public static @Nullable Zone doubtedZone(Zones zones, Name name, Predicate<Name> hidden) {
+    Zone zone = answering(zones, name, hidden);
+    Verdict verdict =
+        zone != null && mayHide(zones, zone, name.wire(), name.length())
+            ? zone.verdict(name)
+            : null;
+    return zone != null && verdict != null && isUnsafe(zones, zone, verdict.kind(), name.wire())
+        ? zone
+        : null;
+  }
+
+  /** Whether a caveat is why the name misses. */
+  public static boolean awaitsCaveat(Zones zones, Name name) {
+    return awaitsCaveat(zones, name, _ -> false, _ -> true);
+  }
+
+  /** The same as another island sees it, which knows only of the listed caveats. */
+  public static boolean awaitsCaveat(
+      Zones zones, Name name, Predicate<Name> hidden, Predicate<Name> listed) {
+    Zone zone = answering(zones, name, hidden);
+    Verdict verdict =
+        zone != null && hasCaveat(zones, zone, name.wire(), name.length(), listed)
+            ? zone.verdict(name)
+            : null;
+    return verdict != null && verdict.kind() == Verdict.Kind.ABSENT;
+  }
+
+  private static @Nullable Zone answering(Zones zones, Name name, Predicate<Name> hidden) {
     Zone around = zones.enclosing(name);
     while (around != null && hidden.test(around.apex())) {
       around = around.apex().isRoot() ? null : zones.enclosing(around.apex().parent());
     }
     Zone builtIn = LocalZones.inPlaceOf(around, zones, name.wire(), name.length());
-    Zone zone = builtIn == null ? around : builtIn;
-    Verdict verdict =
-        zone != null && mayHide(zones, zone, name.wire(), name.length())
-            ? zone.verdict(name)
-            : null;
-    return zone != null
-            && verdict != null
-            && doubts(zones, zone, verdict.kind(), name.wire(), name.length())
-        ? zone
-        : null;
+    return builtIn == null ? around : builtIn;
   }
 
   /** Whether the zone's verdict on a name may not be given. */
   static boolean doubts(Zones zones, Zone zone, Verdict.Kind kind, byte[] name, int length) {
-    return mayHide(zones, zone, name, length)
-        && (kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0)));
+    return (mayHide(zones, zone, name, length) && isUnsafe(zones, zone, kind, name))
+        || (kind == Verdict.Kind.ABSENT && hasCaveat(zones, zone, name, length, _ -> true));
+  }
+
+  private static boolean isUnsafe(Zones zones, Zone zone, Verdict.Kind kind, byte[] name) {
+    return kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0));
+  }
+
+  /** Only the name's holder has a say, and only over its own zones and the built-in ones. */
+  private static boolean hasCaveat(
+      Zones zones, Zone zone, byte[] name, int length, Predicate<Name> counts) {
+    String origin = zone.info().origin();
+    for (int at = 0; length - at >= zone.apex().length(); at += name[at] + 1) {
+      List<Caveat> caveats = zones.caveatsAt(name, at, length);
+      for (int i = 0; i < caveats.size(); i++) {
+        Caveat caveat = caveats.get(i);
+        Claim claim = zones.claim(name, 0, length);
+        if (claim != null
+            && claim.island().equals(caveat.island())
+            && (origin.equals(caveat.island()) || origin.equals(LocalZones.ORIGIN))
+            && counts.test(caveat.name())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

@@ -65,14 +65,14 @@ class ChangedSourceTest {
   }
 
   @Test
-  void aPrimaryThatIsBehindIsNotCopiedAndOneThatIsMendedIsCopiedOnce() {
+  void aPrimaryIsCopiedOnceWhileItIsBehindAndOnceWhenItIsMended() {
     publish(1);
     rig.scheduler.runFor(Rig.REFRESH_MS);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(2);
 
     publish(4, OLD);
     rig.scheduler.runFor(3 * Rig.REFRESH_MS);
-    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(2);
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(3);
     assertThat(rig.alarms()).isEmpty();
   }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,16 +75,79 @@ class PrimaryBehindTest {
     assertThat(rig.serial()).as("KW32").isGreaterThan(10);
   }
 
-  @Test
-  @KnownBug("waiting-zone-denies-names")
-  void aZoneThatWaitsDoesNotDenyANameOfItsPrimary() {
-    rig.serve("earth.", 9, "www.earth. 60 IN A 10.0.0.1");
+  @ParameterizedTest
+  @CsvSource({
+    "a.b.earth. 60 IN A 10.0.0.1, b.earth.",
+    "a.www.earth. 60 IN A 10.0.0.1, a.www.earth.",
+    "*.www.earth. 60 IN A 10.0.0.1, www.earth.",
+    "www.earth. 60 IN NS ns.test., www.earth.",
+    "www.earth. 60 IN DNAME other.test., www.earth.",
+    "www.earth. 60 IN A 10.0.0.2,"
+  })
+  void theNamesThatARefusedVersionAddsAreNotDeniedUntilItIsMended(String record, String top) {
+    String www = "www.earth. 60 IN A 10.0.0.1";
+    rig.serve("earth.", 11, www);
     rig.notifyOf("earth.");
-    assertThat(rig.alarms()).containsExactly("primary-behind");
+    for (int serial : new int[] {9, 8}) {
+      rig.serve("earth.", serial, record);
+      rig.notifyOf("earth.");
+      assertThat(rig.lacking.get(EARTH)).isEqualTo(top == null ? null : List.of(Name.of(top)));
+    }
+    publish(12);
+    assertThat(rig.lacking).isEmpty();
+  }
 
-    assertThat(status("www.earth.", Type.A))
-        .as("waiting-zone-denies-names")
-        .isEqualTo(Answer.Status.MISS);
+  @Test
+  void theyFollowEachVersionThatIsRefused() {
+    rig.serve("earth.", 8, "a.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    rig.serve("earth.", 10, "b.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking.get(EARTH)).containsExactly(Name.of("b.earth."));
+    publish(9);
+    assertThat(rig.lacking).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1000", "1001, 1"})
+  void pastAThousandOfThemTheZoneDeniesNothing(int added, int marked) {
+    rig.serve(
+        "earth.",
+        9,
+        IntStream.range(0, added)
+            .mapToObj("h%d.earth. 60 IN A 10.0.0.1"::formatted)
+            .toArray(String[]::new));
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking.get(EARTH)).hasSize(marked);
+    assertThat(rig.lacking.get(EARTH).contains(EARTH)).isEqualTo(marked == 1);
+    rig.rewind("earth.");
+    assertThat(rig.lacking).isEmpty();
+  }
+
+  @Test
+  void norDoesItWhileThePrimaryGivesNoCopyOfThatVersion() {
+    rig.transfers.put(Type.AXFR, List.of());
+    publish(9);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    assertThat(rig.lacking.get(EARTH)).containsExactly(EARTH);
+    rig.transfers.clear();
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(rig.lacking).isEmpty();
+  }
+
+  @Test
+  void norAreTheMembersDeniedThatARefusedCatalogAdds() {
+    String version = "version.cat. 0 IN TXT 2";
+    String member = "a.zones.cat. 0 IN PTR one.earth.";
+    rig.serve("one.earth.", 1);
+    rig.serve("cat.", 5, version);
+    rig.follow("cat.", true);
+    rig.serve("cat.", 4, version, member, "b.zones.cat. 0 IN PTR mars.");
+    rig.notifyOf("cat.");
+    assertThat(rig.lacking.get(Name.of("cat."))).containsExactly(Name.of("one.earth."));
+    rig.serve("cat.", 6, version, member);
+    rig.notifyOf("cat.");
+    assertThat(rig.lacking).isEmpty();
   }
 
   @Test

@@ -42,10 +42,20 @@ final class Rig {
   static final long REFRESH_MS = 600_000;
 
   /** An island with no feeds has no deeds, and tells nobody of its zones. */
-  private static final class NoFeeds implements FollowedPlaces {
+  private final class NoFeeds implements FollowedPlaces {
     @Override
     public Predicate<byte[]> promise(Name apex) {
       return null;
+    }
+
+    @Override
+    public void setLacking(Name apex, List<Name> names) {
+      lacking.compute(apex, (_, _) -> names.isEmpty() ? null : names);
+    }
+
+    @Override
+    public boolean isLacking(Name apex) {
+      return lacking.containsKey(apex);
     }
 
     @Override
@@ -62,6 +72,9 @@ final class Rig {
     @Override
     public void onReceived(Consumer<Name> listener) {}
   }
+
+  /** By zone or catalog, the names that no island is to deny. */
+  final Map<Name, List<Name>> lacking = new HashMap<>();
 
   final Scheduler scheduler = new Scheduler();
   long skippedMs;

@@ -48,6 +48,7 @@ class FollowedMoveTest {
 
   private boolean keepsJournal = true;
   private boolean breaksOff;
+  private boolean hangs;
 
   @BeforeEach
   void connect() {
@@ -63,6 +64,7 @@ class FollowedMoveTest {
                   island.feeds.followedPlaces(),
                   island.feeds::infoChanged));
       ScriptedDialer dialer = new ScriptedDialer();
+      dialer.hangs = _ -> hangs;
       dialer.script =
           request -> {
             List<Rr> answer = answer(request);
@@ -161,7 +163,11 @@ class FollowedMoveTest {
   }
 
   private Answer.Status gateAt(Island island) {
-    return Lookup.answer(island.zones(), Name.of("gate." + DEPOT), Type.A, sea.now()).status();
+    return statusAt(island, "gate");
+  }
+
+  private Answer.Status statusAt(Island island, String host) {
+    return Lookup.answer(island.zones(), Name.of(host + "." + DEPOT), Type.A, sea.now()).status();
   }
 
   @ParameterizedTest
@@ -289,12 +295,68 @@ class FollowedMoveTest {
   }
 
   @Test
+  void theyMissWhileItIsUnderWayToo() {
+    hangs = true;
+    follow(earth, DEPOT);
+    assertThat(earth.alarms()).isEmpty();
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.MISS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theZoneAboveAnswersOnlyWhatItHasThereWheneverItGotThat(boolean later) {
+    if (later) {
+      follow(earth, DEPOT);
+    }
+    earth.change("earth.", List.of(), "www.depot.earth. 60 IN A 10.0.0.1");
+    assertThat(statusAt(earth, "www")).isEqualTo(Answer.Status.OK);
+    if (!later) {
+      follow(earth, DEPOT);
+    }
+    sea.run(SETTLE_MS);
+    assertThat(List.of(earth, mars))
+        .map(each -> statusAt(each, "www"))
+        .containsOnly(Answer.Status.OK);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.MISS);
+  }
+
+  @Test
+  void soItDoesByAWildcardThatItGains() {
+    follow(earth, DEPOT);
+    earth.change("earth.", List.of(), "*.earth. 60 IN A 10.0.0.1");
+    sea.run(5000);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
+  }
+
+  @Test
+  void aZoneThatWaitsDoesNotDenyANameOfItsPrimary() {
+    publish();
+    publish("www");
+    follow(earth, DEPOT);
+    versions.clear();
+    publish("gate");
+    sea.run(2 * SETTLE_MS);
+    assertThat(earth.alarms()).singleElement().asString().startsWith("primary-behind");
+    for (Island island : List.of(earth, mars)) {
+      assertThat(Stream.of("gate", "www", "other"))
+          .map(host -> statusAt(island, host))
+          .containsExactly(Answer.Status.MISS, Answer.Status.OK, Answer.Status.NXDOMAIN);
+      assertThat(island.ageMs(DEPOT)).isGreaterThan(Archipelago.BOUND_MS);
+    }
+
+    publish("gate");
+    publish("gate");
+    sea.run(2 * SETTLE_MS);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
+    assertThat(mars.ageMs(DEPOT)).isLessThan(Archipelago.BOUND_MS);
+  }
+
+  @Test
   void soDoThoseOfMoreThanAThousand() {
     expectMissAfterFailures(1000);
   }
 
   @Test
-  @KnownBug("many-first-copies-fail")
   void andThoseOfMoreThanTenThousand() {
     expectMissAfterFailures(10_000);
   }
@@ -305,7 +367,7 @@ class FollowedMoveTest {
             IntStream.range(0, others)
                 .forEach(i -> earth.feeds.followedPlaces().reserve(Name.of("z" + i + ".earth."))));
     follow(earth, DEPOT);
-    assertThat(gateAt(earth)).as("many-first-copies-fail").isEqualTo(Answer.Status.MISS);
+    assertThat(gateAt(earth)).isEqualTo(Answer.Status.MISS);
   }
 
   @Test

@@ -30,6 +30,7 @@ import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.state.UpstreamSession;
 import interisland.replication.feed.state.Wants;
 import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.CaveatChanges;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedTable;
@@ -40,6 +41,7 @@ import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.replication.feed.wire.Timeline;
+import interisland.zone.Caveat;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.Collections;
@@ -90,6 +92,7 @@ public final class Feed {
   // What has rows of its own.
   public final Catalog catalog;
   public final DeedList deeds;
+  public final CaveatList caveats;
   public final Timeline timeline;
   public final Lineages lineages;
   public final StoredMap<Holding> holdings;
@@ -152,6 +155,7 @@ public final class Feed {
     Store store = context.store();
     catalog = new Catalog(store, origin);
     deeds = new DeedList(store, origin);
+    caveats = new CaveatList(store, origin);
     timeline = new Timeline(store, origin);
     holdings = new StoredMap<>(store, FeedTable.HOLDINGS.key(origin), Holding.class);
     carriedHeads =
@@ -178,14 +182,35 @@ public final class Feed {
 
   /** Takes the deeds of the heartbeat that is about to be taken, and says whether they differ. */
   public boolean list(@Nullable ListedDeeds listed) {
-    return deeds.take(
-        listed,
-        heartbeat.nextVersion(),
-        () ->
-            subscribers.values().stream()
-                .mapToLong(each -> each.state.listSent)
-                .min()
-                .orElse(Long.MAX_VALUE));
+    return deeds.take(listed, heartbeat.nextVersion(), this::listSentToAll);
+  }
+
+  /**
+   * Takes changes to the caveats, which subscribers get with the next heartbeat.
+   *
+   * @param withHeartbeat whether that one is about to be taken
+   */
+  public void list(CaveatChanges changes, boolean withHeartbeat) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    long next = heartbeat.nextVersion();
+    caveats.forgetEnded(listSentToAll());
+    caveats.take(
+        changes,
+        withHeartbeat ? next : heartbeat.version(),
+        next,
+        own ? null : RemnantList.Heir.UNKNOWN);
+    if (!own) {
+      changes.begun().forEach(name -> context.editor().setCaveat(new Caveat(name, origin), true));
+    }
+  }
+
+  private long listSentToAll() {
+    return subscribers.values().stream()
+        .mapToLong(each -> each.state.listSent)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   public long epoch() {

@@ -93,6 +93,7 @@ public final class Crowding {
         && listSent != Cursor.NONE
         && subscriber.due.isEmpty()
         && !feed.timeline.hasRunAfter(listSent)
+        && feed.caveats.since(listSent).isEmpty()
         && subscriber.state.epoch == feed.epoch()
         && ((context.since(subscriber.pipeline.bulletinAt) < pause(feed, crowd(feed, subscriber))
                 && !feed.catalog.hasChangedAfter(listSent))

@@ -311,6 +311,7 @@ public final class FeedSender {
     ListedDeeds deeds = feed.deeds.since(listSent);
     Resumptions resumptions = feed.heartbeat.resumptions();
     var seams = feed.seams.since(listSent, feed.catalog);
+    var caveats = feed.caveats.since(listSent);
     SignedHeartbeat beat = feed.heartbeat.signed();
     return new Pipeline.Plan(
         SessionStream.QUICK,
@@ -328,7 +329,8 @@ public final class FeedSender {
               timeline,
               deeds,
               resumptions,
-              seams);
+              seams,
+              caveats);
         });
   }
 

@@ -9,6 +9,7 @@ import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.Heartbeats;
 import interisland.replication.feed.registry.Tenures;
 import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.CaveatChanges;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
@@ -85,6 +86,7 @@ public final class Publisher {
   }
 
   public void replaced(Feed own, Name apex) {
+    tenures.get().caveats.review(apex);
     Listing listing = own.catalog.get(apex);
     boolean staysMarked = listing != null && listing.hasMoved() && needsMark(apex);
     if (!staysMarked && (listing != null || ownZone(apex) != null || needsMark(apex))) {
@@ -94,6 +96,7 @@ public final class Publisher {
 
   /** Stamps a transaction. A zone that is not listed gets its stamp with its listing. */
   public void committed(Feed own, Name apex, Ledger.Owners owners) {
+    tenures.get().reservations.committed(apex, owners);
     Listing listing = own.catalog.get(apex);
     if (listing != null && !listing.hasMoved() && own.epoch() == context.replica().epoch()) {
       Branches.note(own, apex, stamper.next(own));
@@ -121,6 +124,7 @@ public final class Publisher {
    */
   void hid(Feed own) {
     stamper.branch(own);
+    tenures.get().caveats.reviewAll();
     beat(own);
   }
 
@@ -191,8 +195,8 @@ public final class Publisher {
   }
 
   /**
-   * Makes a heartbeat if the entry replaced a zone, or began a run or an epoch. The list's numbers
-   * must name the ledger's histories before the leader next reads either.
+   * Makes a heartbeat if the entry replaced a zone, changed a caveat, or began a run or an epoch.
+   * The list's numbers must name the ledger's histories before the leader next reads either.
    */
   public void finishEntry(Feed own) {
     for (Name apex : unreleased) {
@@ -202,7 +206,9 @@ public final class Publisher {
       }
     }
     unreleased.clear();
-    if (!replaced.isEmpty()
+    tenures.get().reservations.endServed().forEach(apex -> replaced(own, apex));
+    if (listCaveats(own)
+        || !replaced.isEmpty()
         || own.epoch() != context.replica().epoch()
         || stamper.hasBegunRun()
         || boundShortened) {
@@ -216,7 +222,15 @@ public final class Publisher {
     stamper.finishEntry();
   }
 
+  /** Brings the listed caveats up to date for the next heartbeat, and says whether any changed. */
+  private boolean listCaveats(Feed own) {
+    CaveatChanges changes = tenures.get().caveats.takeChanges(own.caveats, this::staysHome);
+    own.list(changes, true);
+    return !changes.isEmpty();
+  }
+
   public void beat(Feed own) {
+    var _ = listCaveats(own);
     long epoch = context.replica().epoch();
     if (own.epoch() != epoch) {
       own.catalog.all().forEach(listing -> replaced.add(listing.apex()));

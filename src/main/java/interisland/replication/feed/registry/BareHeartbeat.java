@@ -68,6 +68,7 @@ public final class BareHeartbeat {
         && bulletin.delisted().isEmpty()
         && bulletin.timeline() == null
         && bulletin.seams().isEmpty()
+        && bulletin.caveats().isEmpty()
         && bulletin.deeds() == null;
   }
 }

@@ -7,9 +7,11 @@ import interisland.federation.Deeds;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.state.RemnantList.Heir;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
+import interisland.zone.Caveat;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -26,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,7 +49,11 @@ public final class Claims {
 
   private boolean reassignmentDue;
 
+  /** The origins that have lingering caveats, and perhaps others. */
+  private final SortedSet<String> withLingering = new TreeSet<>();
+
   Claims(Context context, Registry registry, FeedListener listener) {
+    withLingering.addAll(registry.feeds.keySet());
     this.context = context;
     this.registry = registry;
     this.listener = listener;
@@ -95,10 +102,45 @@ public final class Claims {
     while (reviewDue) {
       reviewOnce(replicas, serving);
     }
+    for (String origin : withLingering) {
+      liftCaveats(
+          Objects.requireNonNull(registry.feeds.get(origin)), new Remnants(context, replicas));
+    }
+    withLingering.removeIf(origin -> !hasLingering(origin));
+  }
+
+  private boolean hasLingering(String origin) {
+    return !Objects.requireNonNull(registry.feeds.get(origin)).caveats.lingering().isEmpty();
+  }
+
+  /** Lifts each lingering caveat whose replica has caught up with the list that ended it. */
+  private void liftCaveats(Feed feed, Remnants remnants) {
+    if (feed.incoming.isUnderWay()) {
+      return;
+    }
+    new TreeMap<>(feed.caveats.lingering())
+        .forEach(
+            (name, known) -> {
+              Listing around = Deeds.nearest(name, feed.catalog::get);
+              Heir awaited = around == null ? null : remnants.lacking(feed, around, known);
+              if (!known.equals(awaited)) {
+                feed.caveats.linger(name, awaited);
+              }
+              if (awaited == null) {
+                lift(new Caveat(name, feed.origin));
+              }
+            });
+  }
+
+  /** Lets the zone deny the caveat's names again, and wakes their tickets. */
+  void lift(Caveat caveat) {
+    context.editor().setCaveat(caveat, false);
+    listener.zoneChanged(caveat.name());
   }
 
   private void reviewOnce(Replicas replicas, Serving serving) {
     reviewDue = false;
+    registry.feeds.keySet().stream().filter(this::hasLingering).forEach(withLingering::add);
     registry.tenures.state.unlisted.removeIf(name -> !lacksListedDeeds(name));
     Zones before = context.editor().snapshot();
     Map<Name, Claim> claims = claims(before);

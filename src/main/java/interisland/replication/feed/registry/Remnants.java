@@ -246,14 +246,22 @@ public record Remnants(Context context, Replicas replicas) {
       }
       Listing above = feed.catalog.get(name);
       if (above != null) {
-        long sequence =
-            known.id() == above.id()
-                ? Math.min(known.sequence(), above.sequence())
-                : above.sequence();
-        return isBehind(feed, above, sequence) ? new Heir(above.id(), sequence) : null;
+        return lacking(feed, above, known);
       }
     }
     return null;
+  }
+
+  /**
+   * The version that a listed zone's replica has yet to reach, or null. It is the known one, or
+   * else the listed one.
+   */
+  @Nullable Heir lacking(Feed feed, Listing listing, Heir known) {
+    long sequence =
+        known.id() == listing.id()
+            ? Math.min(known.sequence(), listing.sequence())
+            : listing.sequence();
+    return isBehind(feed, listing, sequence) ? new Heir(listing.id(), sequence) : null;
   }
 
   /** Whether a listed zone's replica has verdicts from before this sequence. */

@@ -142,7 +142,7 @@ public final class Serving {
     state.heardAt = context.replica().time();
     SignedHeartbeat beat = feed.heartbeat.signed();
     if (feed.listed() && state.epoch == feed.epoch()) {
-      if (Arrays.equals(open.root(), beat.root())) {
+      if (Arrays.equals(open.root(), beat.root()) && feed.caveats.isEmpty()) {
         state.listSent = feed.heartbeat.version() - (open.beat() < beat.number() ? 1 : 0);
       }
       if (feed.own && open.beat() > beat.number()) {

@@ -93,12 +93,21 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
 
-    /** Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name. */
+    /** The version of the own suffixes that the listed caveats are in step with. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long caveatsFollowed;
+
+    /**
+     * Rises whenever {@link #isAwaited} or {@link #isElsewhere} may have changed for a name, or a
+     * listed caveat has ended.
+     */
     public long version;
   }
 
   public final State state;
   public final UnopenedZones unopened;
+  public final Caveats caveats;
+  public final Reservations reservations;
   private final Context context;
   private final Registry registry;
   private Deeds deeds;
@@ -109,6 +118,8 @@ public final class Tenures {
     this.registry = registry;
     this.state = state;
     unopened = new UnopenedZones(state.unopened);
+    caveats = new Caveats(context, registry);
+    reservations = new Reservations(context, this);
     byte[] saved = context.store().get(DEEDS);
     founded = saved != null;
     deeds = new Deeds(saved == null ? List.of() : Cbor.decode(saved, Adopted.class).deeds());
@@ -152,12 +163,9 @@ public final class Tenures {
     changed();
   }
 
-  /** Awaits a zone that no deed has promised, but that a primary is to give. */
-  public void reserve(Name apex) {
-    await(apex, Papers.Promise.partOfZoneAt(context.island()), null);
-  }
-
-  /** Whether {@link #reserve} is why the zone is awaited. No deed has an island await itself. */
+  /**
+   * Whether {@link Reservations} are why the zone is awaited. No deed has an island await itself.
+   */
   public boolean isReserved(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     return promise != null && promise.isPartOfZoneAt(context.island());
@@ -282,6 +290,7 @@ public final class Tenures {
     unopened.forget(apex);
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
+    reservations.replaced(apex);
     if (zone == null || !context.suffixes().isOutdated(apex)) {
       forgetHandOver(apex); // a restore replaces an outdated zone with itself
     }

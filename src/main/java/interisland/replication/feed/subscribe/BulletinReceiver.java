@@ -10,6 +10,7 @@ import interisland.replication.feed.model.ToldList;
 import interisland.replication.feed.registry.Heartbeats;
 import interisland.replication.feed.state.Intake;
 import interisland.replication.feed.wire.Catalog;
+import interisland.replication.feed.wire.CaveatChanges;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
@@ -227,7 +228,7 @@ public final class BulletinReceiver {
       if (!Arrays.equals(root, feed.heartbeat.signed().root())) {
         throw new MalformedException("one heartbeat has two zone lists");
       }
-
+      takeCaveats(feed, list.bulletin, false); // the last upstream may have passed on none
     } else if (sameEpoch || !feed.listed() || told.epoch() == feed.offer.adoptedEpoch()) {
       feed.served().forEach(subscriber -> Carryover.tell(context, feed, subscriber, told.epoch()));
       Long forgottenFrom = news == null ? null : feed.timeline.partsAtZone(news);
@@ -243,6 +244,7 @@ public final class BulletinReceiver {
         feed.seams.removeIf(_ -> true);
       }
       list.bulletin.seams().forEach(feed.seams::set);
+      takeCaveats(feed, list.bulletin, true);
       if (feed.list(deeds)) {
         claimsChanged.run();
       }
@@ -259,6 +261,15 @@ public final class BulletinReceiver {
       feed.offer.offered(told.epoch(), missing);
     }
     return null;
+  }
+
+  private void takeCaveats(Feed feed, FeedMessage.Bulletin bulletin, boolean isNew) {
+    CaveatChanges told = bulletin.caveats();
+    CaveatChanges changes = bulletin.complete() ? feed.caveats.leaving(told.begun()) : told;
+    feed.list(changes, isNew);
+    if (!changes.ended().isEmpty()) {
+      claimsChanged.run();
+    }
   }
 
   private void taken(Feed feed) {

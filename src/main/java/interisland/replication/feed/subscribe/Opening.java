@@ -52,7 +52,8 @@ final class Opening {
               feed.wanted.patterns(),
               feed.epoch(),
               feed.heartbeat.signed().number(),
-              feed.heartbeat.signed().root(),
+              // The root does not cover the caveats, so only a whole list can tell if they stand.
+              feed.caveats.isEmpty() ? feed.heartbeat.signed().root() : new byte[0],
               positions.subList(start, end),
               end < positions.size()));
     }

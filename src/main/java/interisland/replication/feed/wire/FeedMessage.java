@@ -54,6 +54,7 @@ public sealed interface FeedMessage {
    * @param deeds null if the subscriber has them, or the list has none
    * @param resumptions they count only if the list {@link #reshapes}
    * @param seams all those of each zone whose seams have changed; they are not signed
+   * @param caveats all of them if the list is complete; they are not signed either
    */
   record Bulletin(
       SignedHeartbeat beat,
@@ -63,7 +64,8 @@ public sealed interface FeedMessage {
       Timeline.@Nullable News timeline,
       @Nullable ListedDeeds deeds,
       Resumptions resumptions,
-      SortedMap<Name, List<Seam>> seams)
+      SortedMap<Name, List<Seam>> seams,
+      CaveatChanges caveats)
       implements FeedMessage {
     public Bulletin(
         SignedHeartbeat beat,
@@ -80,7 +82,8 @@ public sealed interface FeedMessage {
           timeline,
           deeds,
           Resumptions.NONE,
-          Collections.emptySortedMap());
+          Collections.emptySortedMap(),
+          CaveatChanges.NONE);
     }
 
     public Bulletin(
@@ -121,11 +124,16 @@ public sealed interface FeedMessage {
       if (timeline != null) {
         timeline.write(table, beat.time());
       }
-      if (!seams.isEmpty()) {
+      // The table ends after the last of these parts that is needed.
+      boolean withSeams = !seams.isEmpty() || !caveats.isEmpty();
+      if (withSeams || (reshapes() && !resumptions.equals(Resumptions.NONE))) {
         resumptions.write(table);
+      }
+      if (withSeams) {
         Seam.write(table, seams);
-      } else if (reshapes() && !resumptions.equals(Resumptions.NONE)) {
-        resumptions.write(table);
+      }
+      if (!caveats.isEmpty()) {
+        caveats.write(table);
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -175,7 +183,8 @@ public sealed interface FeedMessage {
           table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
           deeds,
           Resumptions.read(table),
-          Seam.read(table));
+          Seam.read(table),
+          CaveatChanges.read(table));
     }
   }
 

@@ -100,8 +100,9 @@ public final class Misses {
    */
   public static boolean awaitsCuts(Zones zones, Name anchor) {
     Zone zone = UnknownCuts.doubtedZone(zones, anchor);
-    return zone != null
-        && (zone.whole() || zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS);
+    return (zone != null
+            && (zone.whole() || zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS))
+        || UnknownCuts.awaitsCaveat(zones, anchor);
   }
 
   /** Whether the name's zone is unknown or between two origins, so there is nobody to ask yet. */

@@ -1,0 +1,160 @@
+package interisland.external.xfr;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import interisland.cluster.state.StateContext;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.zone.Admission;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/**
+ * Finds the names that a primary has in a version which is refused for its serial, and has the log
+ * keep every island from denying them. The leader's state loop owns it.
+ */
+final class RefusedVersions {
+  /** If a version adds more, the zones that lack them deny nothing. */
+  static final int MAX_NAMES = 1000;
+
+  /** A primary's records can change under one SOA, so it is copied again after this long. */
+  private static final long TRUSTED_MS = Duration.ofHours(1).toMillis();
+
+  /** What the log was last told. The SOA is null if the primary gave no copy. */
+  private record Finding(@Nullable Rr soa, List<Name> names, long at) {}
+
+  private final StateContext replica;
+  private final Upstream upstream;
+  private final Map<Name, Finding> findings = new HashMap<>();
+
+  RefusedVersions(StateContext replica, Upstream upstream) {
+    this.replica = replica;
+    this.upstream = upstream;
+  }
+
+  void forget(Name apex) {
+    findings.remove(apex);
+  }
+
+  void forgetAll() {
+    findings.clear();
+  }
+
+  /** Follows up a check that found its primary behind. */
+  CompletableFuture<?> examine(Check check) {
+    Source source = check.source;
+    Zone ours = upstream.zones.get(source.apex());
+    Finding last = findings.get(source.apex());
+    // All the names of a zone that is not shown miss already.
+    if ((!source.catalog() && (ours == null || ours.info().withheld())) || stands(last, check)) {
+      return completedFuture(true);
+    }
+    return check
+        .anyCopy()
+        .thenComposeAsync(
+            theirs ->
+                (source.catalog() ? newMembers(theirs, source) : newNames(ours, theirs))
+                    .thenApply(names -> new Finding(theirs.soa(), names, check.beganAt)),
+            replica.loop())
+        .exceptionally(_ -> new Finding(null, unknown(source, last), check.beganAt))
+        .thenComposeAsync(found -> tell(source, found, last), replica.loop());
+  }
+
+  private static boolean stands(@Nullable Finding last, Check check) {
+    return last != null
+        && check.copy == null
+        && check.offered != null
+        && check.offered.soa().equals(last.soa)
+        && Math.abs(check.beganAt - last.at) < TRUSTED_MS;
+  }
+
+  /** Without a copy, a zone may lack any name. Nothing tells where a catalog's members may be. */
+  private static List<Name> unknown(Source source, @Nullable Finding last) {
+    return !source.catalog() ? List.of(source.apex()) : last == null ? List.of() : last.names;
+  }
+
+  private CompletableFuture<?> tell(Source source, Finding found, @Nullable Finding last) {
+    boolean known =
+        found.names.isEmpty()
+            ? found.soa == null || !upstream.isLacking(source.apex())
+            : last != null && last.names.equals(found.names) && upstream.isLacking(source.apex());
+    CompletableFuture<?> told =
+        known
+            ? completedFuture(true)
+            : replica.propose(new UpstreamCommand.Lacking(source, found.names, found.at));
+    return told.thenRunAsync(() -> findings.put(source.apex(), found), replica.loop());
+  }
+
+  private CompletableFuture<List<Name>> newMembers(Zone theirs, Source catalog) {
+    return CompletableFuture.supplyAsync(
+            () -> CatalogZone.members(theirs, catalog).values(), replica.background())
+        .thenApplyAsync(this::unfollowed, replica.loop());
+  }
+
+  private List<Name> unfollowed(Collection<Source> members) {
+    List<Name> apexes =
+        members.stream()
+            .filter(each -> upstream.source(each.apex()) == null && upstream.obstacle(each) == null)
+            .map(Source::apex)
+            .toList();
+    Zones zones = replica.zones().snapshot();
+    return apexes.size() <= MAX_NAMES
+        ? apexes
+        : apexes.stream()
+            .map(zones::enclosing)
+            .filter(Objects::nonNull)
+            .map(Zone::apex)
+            .distinct()
+            .toList();
+  }
+
+  private CompletableFuture<List<Name>> newNames(@Nullable Zone ours, Zone theirs) {
+    Zones zones = replica.zones().snapshot();
+    return CompletableFuture.supplyAsync(
+        () -> added(Objects.requireNonNull(ours), theirs, zones), replica.background());
+  }
+
+  /** The highest names at or below which their zone has an answer, where ours has a denial. */
+  private static List<Name> added(Zone ours, Zone theirs, Zones zones) {
+    SortedSet<Name> tops = new TreeSet<>();
+    for (Name name : theirs.names()) {
+      Name top = topOfAddition(ours, name, theirs.at(name));
+      Zone around = top == null ? null : zones.enclosing(top);
+      if (around != null && around.apex().equals(ours.apex())) {
+        tops.add(top);
+      }
+      if (tops.size() > MAX_NAMES) {
+        return List.of(ours.apex());
+      }
+    }
+    return List.copyOf(tops);
+  }
+
+  private static @Nullable Name topOfAddition(Zone ours, Name name, List<Rr> records) {
+    if (ours.exists(name)) {
+      boolean redirects =
+          Admission.has(records, Type.DNAME)
+              || (Admission.has(records, Type.NS) && !name.equals(ours.apex()));
+      return redirects && !records.equals(ours.at(name)) ? name : null;
+    }
+    if (Admission.has(records, Type.NSEC3)) {
+      return null;
+    }
+    Name top = name;
+    while (!top.parent().equals(ours.apex()) && !ours.exists(top.parent())) {
+      top = top.parent();
+    }
+    return top.isWildcard() ? top.parent() : top;
+  }
+}

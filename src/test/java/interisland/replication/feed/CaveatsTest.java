@@ -1,0 +1,177 @@
+package interisland.replication.feed;
+
+import static interisland.zone.lookup.Answer.Status.MISS;
+import static interisland.zone.lookup.Answer.Status.NXDOMAIN;
+import static interisland.zone.lookup.Answer.Status.OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.zone.lookup.Answer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Earth lacks names of shop.earth. Mars holds it whole, behind a hub, and Luna name by name. */
+class CaveatsTest {
+  private static final String SHOP = "shop.earth.";
+  private static final String NEW = "new.shop.earth.";
+  private static final long SETTLE_MS = 5000;
+
+  private final Archipelago sea = new Archipelago("earth-hub", "hub-mars", "earth-luna");
+  private final Asker earth = new Asker(sea, "earth");
+  private final Asker hub = new Asker(sea, "hub", SHOP);
+  private final Asker mars = new Asker(sea, "mars", SHOP);
+  private final Asker luna = new Asker(sea, "luna");
+  private final List<Asker> all = List.of(earth, hub, mars, luna);
+
+  @BeforeEach
+  void addZone() {
+    earth.add(SHOP, List.of("www." + SHOP, "*.apps." + SHOP));
+    sea.run(SETTLE_MS);
+    assertThat(settled("www." + SHOP)).containsOnly(OK);
+  }
+
+  private void lack(String... names) {
+    earth.island.replica.entry(() -> setLacking(SHOP, names));
+    sea.run(SETTLE_MS);
+  }
+
+  private void setLacking(String apex, String... names) {
+    earth
+        .island
+        .feeds
+        .followedPlaces()
+        .setLacking(Name.of(apex), Stream.of(names).map(Name::of).toList());
+  }
+
+  /** What each island says of a name, once it has had the time to fetch it. */
+  private List<Answer.Status> settled(String name) {
+    all.forEach(asker -> asker.ask(name));
+    sea.run(SETTLE_MS);
+    return all.stream().map(asker -> asker.status(name)).toList();
+  }
+
+  private List<Long> openTickets() {
+    return all.stream().map(asker -> asker.tickets.open()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLackingNameMissesEverywhereAndItsTicketsEndWithTheCaveat(boolean deniedBefore) {
+    if (deniedBefore) {
+      assertThat(settled(NEW)).containsOnly(NXDOMAIN);
+    }
+    lack(NEW);
+    assertThat(settled(NEW)).containsOnly(MISS);
+    assertThat(settled("a." + NEW)).containsOnly(MISS);
+    assertThat(settled("other." + SHOP)).containsOnly(NXDOMAIN);
+    all.forEach(asker -> asker.island.restart());
+    long requests = luna.partials.requestsSent();
+    sea.run(120_000);
+    assertThat(openTickets()).containsOnly(2L);
+    assertThat(luna.partials.requestsSent()).isEqualTo(requests);
+
+    lack();
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(NEW)).containsOnly(NXDOMAIN);
+  }
+
+  @Test
+  void underACaveatAtItsApexAZoneAnswersWhatItHasAndAZoneBelowStillDenies() {
+    earth.add("lab." + SHOP, List.of());
+    lack(SHOP);
+    assertThat(settled("www." + SHOP)).containsOnly(OK);
+    assertThat(settled("a.apps." + SHOP)).containsOnly(OK);
+    assertThat(settled(NEW)).containsOnly(MISS);
+    assertThat(settled("a.lab." + SHOP)).containsOnly(NXDOMAIN);
+  }
+
+  @Test
+  void aReplicaDeniesNothingUntilItHasTheVersionThatEndedTheCaveat() {
+    assertThat(settled(NEW)).containsOnly(NXDOMAIN);
+    lack(NEW);
+    assertThat(settled(NEW)).containsOnly(MISS);
+    for (Asker asker : all) {
+      asker.island.watch(_ -> assertThat(asker.status(NEW)).isNotEqualTo(NXDOMAIN));
+    }
+    sea.network.bulkDelayMs = 2000;
+    sea.network.open = (from, _) -> !from.equals("earth");
+    earth.island.edit(SHOP, 300, 20, 100);
+    earth.update(SHOP, List.of(), List.of(NEW));
+    lack();
+    sea.network.open = (_, _) -> true;
+    sea.run(60_000);
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(NEW)).containsOnly(OK);
+    assertThat(settled("a." + NEW)).containsOnly(NXDOMAIN);
+  }
+
+  @Test
+  void anIslandThatWasNeverToldOfItIsNotSentADenial() {
+    sea.network.lost = message -> message.channel() == Transport.Channel.DELTA;
+    lack(NEW);
+    luna.ask(NEW);
+    sea.run(SETTLE_MS);
+    assertThat(luna.island.zone(SHOP).verdict(Name.of(NEW))).isNull();
+    lack();
+    assertThat(luna.status(NEW)).isEqualTo(NXDOMAIN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatWasLostComesWithTheNextSession(boolean ends) {
+    if (ends) {
+      lack(NEW);
+    }
+    sea.network.lost = _ -> true;
+    lack(ends ? new String[0] : new String[] {NEW});
+    sea.network.lost = _ -> false;
+    all.forEach(asker -> asker.island.replica.entry(asker.island.transport::startOver));
+    sea.run(130_000);
+    assertThat(List.of(hub.status(NEW), mars.status(NEW))).containsOnly(ends ? NXDOMAIN : MISS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherIslandsKnowNothingOfAHiddenZonesCaveats(boolean hiddenFirst) {
+    if (!hiddenFirst) {
+      lack(NEW);
+    }
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(SHOP)));
+    lack(NEW);
+    sea.run(130_000);
+    assertThat(settled(NEW)).containsExactly(MISS, NXDOMAIN, NXDOMAIN, NXDOMAIN);
+    Name name = Name.of(NEW);
+    assertThat(mars.island.zones().caveatsAt(name.wire(), 0, name.length())).isEmpty();
+
+    earth.island.order(new FeedCommand.Publish(Archipelago.patterns(SHOP), List.of()));
+    sea.run(130_000);
+    assertThat(settled(NEW)).containsOnly(MISS);
+  }
+
+  @Test
+  void pastTenThousandTheZoneAboveDeniesNothingUntilTheRestHaveCome() {
+    earth.island.replica.entry(
+        () ->
+            IntStream.rangeClosed(0, 10_001)
+                .mapToObj(i -> "z" + i + "." + SHOP)
+                .forEach(apex -> setLacking(apex, apex)));
+    sea.run(SETTLE_MS);
+    assertThat(settled("z10001." + SHOP)).containsOnly(MISS);
+    assertThat(settled("www." + SHOP)).containsOnly(OK);
+
+    earth.island.replica.entry(() -> setLacking("z10000." + SHOP));
+    assertThat(settled("z10001." + SHOP)).containsOnly(MISS);
+    long bytes = sea.bytes("earth", "hub");
+    earth.island.replica.entry(() -> setLacking("z10001." + SHOP));
+    assertThat(settled("z10001." + SHOP)).containsOnly(NXDOMAIN);
+    assertThat(sea.bytes("earth", "hub") - bytes).isLessThan(1000);
+    assertThat(settled("z9999." + SHOP)).containsOnly(MISS);
+  }
+}
