@@ -49,6 +49,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [load-bases](load-bases.md) | how a file shows which updates it has seen |
 | [moving-the-base](moving-the-base.md) | why a load writes to its file, so that no copy undoes an edit |
 | [lists-of-names](lists-of-names.md) | how `preload` finds the names in counted lists, hosts files and logs |
+| [caveats](caveats.md) | a zone that is known to lack names, and one under `primary-behind` |
 | [primaries-that-decline](primaries-that-decline.md) | learning the serial of a primary that refuses queries or IXFR |
 
 ## The cluster

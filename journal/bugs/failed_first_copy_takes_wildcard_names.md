@@ -1,6 +1,6 @@
 # A failed first copy took names from the zone above
 
-Script: `failed_first_copy_takes_wildcard_names`, in checks/known. Found by the independent check of the fixes for primaries.
+Script: `failed_first_copy_takes_wildcard_names`. Found by the independent check of the fixes for primaries. [Caveats](../caveats.md) have since mended what was left.
 
 **How it showed.** Names that the zone above answered by a wildcard or a DNAME missed on every island.
 

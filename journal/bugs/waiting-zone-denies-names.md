@@ -1,6 +1,6 @@
 # A zone that waits under `primary-behind` denies its primary's names
 
-It is open, as the expected failure `waiting-zone-denies-names` in `PrimaryBehindTest`. It is what was left of [KW4](primary_removed_and_added_is_never_followed.md). Found by the independent check of the fixes to followed zones.
+[Caveats](../caveats.md) have since mended it. It is what was left of [KW4](primary_removed_and_added_is_never_followed.md). Found by the independent check of the fixes to followed zones.
 
 **How it shows.** A primary has an older serial than the island, and a name that the island lacks. The island denies that name, at its own serial. The denial is marked stale only after the zone's bound.
 

@@ -6,19 +6,25 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.external.xfr.RefreshFailure;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.xbill.DNS.Type;
 
 /**
  * An island follows a primary's catalog. Two members come and go. The others leave only when the
- * catalog is emptied, and the island must keep them until that is confirmed.
+ * catalog is emptied, and the island must keep them until that is confirmed. One may gain a name
+ * under a mistyped serial, which the island must then not deny.
  */
 final class Catalog implements Story {
   private static final int LASTING = 5;
@@ -37,6 +43,10 @@ final class Catalog implements Story {
   /** Whether the operator confirms a catalog that is empty in the end, or has it filled again. */
   private final boolean meant;
 
+  /** Whether the first member has an older serial at the primary, which lasts until the end. */
+  private boolean mistyped;
+
+  private boolean ending;
   private boolean emptied;
   private boolean confirmed;
   private int waited;
@@ -69,12 +79,26 @@ final class Catalog implements Story {
       }
     }
     publish();
+    if (!mistyped && !ending && serial % 3 == 0) {
+      mistyped = true;
+      Rr added = RecordText.parse(addedByMistake() + " 300 IN A 192.0.2.1");
+      serve(members.getFirst(), 0, List.of(added));
+    }
+  }
+
+  private Name addedByMistake() {
+    return Workload.below("added", members.getFirst());
+  }
+
+  private boolean isMistyped(Name member) {
+    return mistyped && member.equals(members.getFirst());
   }
 
   @Override
   public void use() {
     if (zones.random.nextBoolean()) {
-      zones.askAnywhere(www(zones.pick(members)));
+      Name member = zones.pick(members);
+      zones.askAnywhere(isMistyped(member) ? addedByMistake() : www(member));
     } else {
       edit(zones.pick(members));
     }
@@ -82,6 +106,11 @@ final class Catalog implements Story {
 
   @Override
   public Optional<String> owed() {
+    ending = true;
+    if (mistyped) {
+      mistyped = false;
+      edit(members.getFirst());
+    }
     if (emptied && !meant) {
       emptied = false;
       publish();
@@ -131,6 +160,9 @@ final class Catalog implements Story {
   /** A process never goes back in its log, so it must keep each lasting member that it has had. */
   private void watch() {
     for (Machine machine : home.machines().stream().filter(Machine::serves).toList()) {
+      if (mistyped) {
+        watchMistyped(machine);
+      }
       for (Name member : members.subList(0, LASTING)) {
         List<Object> sighting = List.of(machine.life(), member);
         if (machine.gateway().island().state().view().zones().get(member) != null) {
@@ -145,6 +177,21 @@ final class Catalog implements Story {
     }
   }
 
+  private void watchMistyped(Machine machine) {
+    var island = machine.gateway().island();
+    Zones held = island.state().view().zones();
+    boolean behind =
+        island.upstream().sources().stream()
+            .filter(source -> isMistyped(source.apex()))
+            .map(source -> island.upstream().standing(source, held).trouble())
+            .anyMatch(trouble -> trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND);
+    zones.referee.require(
+        !behind
+            || Lookup.answer(held, addedByMistake(), Type.A, 0).status() != Answer.Status.NXDOMAIN,
+        Invariant.PRIMARYS_NAME_IS_NOT_DENIED,
+        () -> machine + " denies " + addedByMistake() + " under primary-behind");
+  }
+
   private void publish() {
     List<Rr> records = new ArrayList<>();
     records.add(RecordText.parse("version." + apex + " 300 IN TXT \"2\""));
@@ -154,16 +201,19 @@ final class Catalog implements Story {
         records.add(RecordText.parse(entry + " 300 IN PTR " + member));
       }
     }
-    serve(apex, records);
+    serve(apex, ++serial, records);
   }
 
   private void edit(Name member) {
-    serve(member, List.of(zones.newAddress(www(member))));
+    List<Rr> records = List.of(zones.newAddress(www(member)));
+    if (!isMistyped(member)) {
+      serve(member, ++serial, records);
+    }
   }
 
-  private void serve(Name zone, List<Rr> records) {
+  private void serve(Name zone, int version, List<Rr> records) {
     List<Rr> all = new ArrayList<>();
-    all.add(RecordText.parse(SideZones.soa(zone, ++serial)));
+    all.add(RecordText.parse(SideZones.soa(zone, version)));
     all.add(RecordText.parse(zone + " 300 IN NS ns.nowhere."));
     all.addAll(records);
     servers.primary.put(zone, all);

@@ -132,7 +132,7 @@ class CaveatsTest {
     sea.network.lost = _ -> true;
     lack(ends ? new String[0] : new String[] {NEW});
     sea.network.lost = _ -> false;
-    all.forEach(asker -> asker.island.replica.entry(asker.island.transport::startOver));
+    hub.island.order(new FeedCommand.Subscribe(Archipelago.patterns("wider.earth.")));
     sea.run(130_000);
     assertThat(List.of(hub.status(NEW), mars.status(NEW))).containsOnly(ends ? NXDOMAIN : MISS);
   }

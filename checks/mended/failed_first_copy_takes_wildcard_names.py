@@ -4,7 +4,7 @@ Fault: The name, which worked, misses on every island until the copy comes or th
 Right: The zone above goes on answering, as it does for names that it has without a wildcard, and as in 0.5.0.
 Promises: docs/guide/existing-dns.md ("If the zone above has those names itself ... it goes on answering for them").
 Cause: Arrivals.isServedAbove is asked only before the zone is reserved.
---wildcard and --dname are mended. With no option, the name is added to earth. after the failure: the update is confirmed, and served nowhere.
+--wildcard and --dname choose how earth. answers. With no option, the name is added to earth. after the failure.
 With --control, earth. has the name itself from the start.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 from known_rig import *
