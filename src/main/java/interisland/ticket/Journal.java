@@ -1,5 +1,6 @@
 package interisland.ticket;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import interisland.base.codec.ByteWriter;
@@ -209,6 +210,7 @@ public final class Journal {
     Held held = hold(own, batch);
     held.sender = self;
     unsynced.add(held);
+    wantTwinIfAlone(era);
     if (era.majority() == 1) {
       syncSoon();
     }
@@ -530,12 +532,15 @@ public final class Journal {
     } else if (failing || !unsynced.isEmpty()) {
       sync();
     }
+    Era era = era();
+    if (era != null) {
+      wantTwinIfAlone(era);
+    }
     prepare();
     long now = loop.nanos();
     issuers
         .values()
         .removeIf(each -> !each.equals(own) && each.held.isEmpty() && isSilent(each, now));
-    Era era = era();
     if (era == null) {
       var refusal = new Refusal(Refusal.Reason.UNAVAILABLE, "this node is catching up");
       List.copyOf(own.held.values()).forEach(held -> held.durable.completeExceptionally(refusal));
@@ -576,6 +581,10 @@ public final class Journal {
     } catch (UncheckedIOException | MalformedException e) {
       failed(e);
     }
+  }
+
+  private void wantTwinIfAlone(Era era) {
+    requireNonNull(files).wantTwin(era.voters().equals(List.of(self)));
   }
 
   /** Makes the files early, so that no ticket waits for them. */

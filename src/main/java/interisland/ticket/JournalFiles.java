@@ -28,6 +28,9 @@ import java.util.zip.CRC32C;
  *
  * <p>A lap ends only once a durable record says that the other file is needed no more. So whatever
  * the newest record needs is there, unless it was damaged.
+ *
+ * <p>An island's only voter writes each record into a second pair of files too, the {@link
+ * SideJournal#twin}. A start makes both pairs equal to the better one.
  */
 final class JournalFiles {
   static final int LAP_BYTES = 256 << 10;
@@ -39,8 +42,10 @@ final class JournalFiles {
   private final Disk disk;
   private final Path folder;
   private final Path markPath;
-  private final List<Path> paths;
+  private final Path twin;
 
+  private boolean twinned;
+  private boolean wantsTwin;
   private boolean prepared;
   private int file;
   private int end;
@@ -62,7 +67,8 @@ final class JournalFiles {
     this.disk = disk;
     folder = SideJournal.folder(disk);
     markPath = SideJournal.mark(disk);
-    paths = List.of(disk.root().resolve(name(0)), disk.root().resolve(name(1)));
+    twin = SideJournal.twin(disk);
+    wantsTwin = Files.exists(twin);
     JournalScan scan = JournalScan.of(disk);
     if (scan.loss().isPresent()) {
       throw new MalformedException(scan.loss().get());
@@ -76,6 +82,9 @@ final class JournalFiles {
       saidNeeded = entry.oldestNeeded();
     }
     if (scan.isSound()) {
+      if (scan.folder().equals(twin)) {
+        copy(twin, folder);
+      }
       scan.needed()
           .forEach(entry -> entry.batches().forEach(each -> needed.accept(each, entry.number())));
     } else {
@@ -84,8 +93,13 @@ final class JournalFiles {
     }
   }
 
-  static String name(int file) {
-    return "tickets/journal-" + file;
+  static Path path(Path copy, int file) {
+    return copy.resolve("journal-" + file);
+  }
+
+  /** Says whether the records from now on need a twin. */
+  void wantTwin(boolean wanted) {
+    wantsTwin = wanted;
   }
 
   /**
@@ -105,7 +119,12 @@ final class JournalFiles {
       throw new UncheckedIOException(new IOException(folder + " has long had nothing folded"));
     }
     byte[] bytes = encode(batches, oldestNeeded);
-    disk.overwrite(path(file), end, bytes);
+    Runnable first = () -> disk.overwrite(path(folder, file), end, bytes);
+    if (twinned) {
+      disk.together(first, () -> disk.overwrite(path(twin, file), end, bytes));
+    } else {
+      first.run();
+    }
     disk.overwrite(markPath, 0, marking(next));
     saidNeeded = Math.min(next, oldestNeeded);
     end += bytes.length;
@@ -118,14 +137,21 @@ final class JournalFiles {
 
   /** Says that the island counts on the files. A folder that has begun anew must be told again. */
   void prepare() {
+    if (wantsTwin && !twinned) {
+      copy(folder, twin);
+    } else if (!wantsTwin && (twinned || !prepared)) {
+      twinned = false;
+      Folders.delete(twin);
+    }
+    twinned = wantsTwin;
     if (prepared && Files.exists(markPath)) {
       return;
     }
     prepared = false;
     disk.forget(markPath);
     // The files may be copies that were never synced.
-    disk.sync(path(0));
-    disk.sync(path(1));
+    disk.sync(path(folder, 0));
+    disk.sync(path(folder, 1));
     disk.sync(folder);
     disk.sync(disk.root());
     disk.overwrite(markPath, 0, marking(next - 1));
@@ -136,29 +162,46 @@ final class JournalFiles {
   /** Makes both files, with one record. A crash leaves the batches in the old ones or the new. */
   private void begin(List<JournalBatch> batches) {
     byte[] first = encode(batches, Long.MAX_VALUE);
-    Path made = Folders.create(folder).resolve("new");
-    for (int each = 0; each < 2; each++) {
-      create(
-          made,
-          each == 0
-              ? Arrays.copyOf(first, Math.max(first.length, LAP_BYTES))
-              : new byte[LAP_BYTES]);
-      Folders.move(made, path(each));
-      disk.sync(folder);
-    }
+    replace(folder, 0, Arrays.copyOf(first, Math.max(first.length, LAP_BYTES)));
+    replace(folder, 1, new byte[LAP_BYTES]);
     file = 0;
     end = first.length;
     lapStart = next++;
     saidNeeded = lapStart;
   }
 
-  /** {@link Disk#overwrite} may keep a file open, which suits none that is renamed or deleted. */
-  private void create(Path path, byte[] bytes) {
+  /** Writes only the files that differ, so that a start on a full disk needs no room for it. */
+  private void copy(Path from, Path to) {
+    for (int each = 0; each < 2; each++) {
+      byte[] bytes = JournalScan.contents(path(from, each)).array();
+      if (holds(path(to, each), bytes)) {
+        disk.sync(path(to, each));
+      } else {
+        replace(to, each, bytes);
+      }
+    }
+    disk.sync(to);
+    disk.sync(disk.root());
+  }
+
+  private static boolean holds(Path path, byte[] bytes) {
     try {
-      disk.sync(Files.write(path, bytes));
+      return Arrays.equals(Files.readAllBytes(path), bytes);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void replace(Path copy, int which, byte[] bytes) {
+    Path made = Folders.create(copy).resolve("new");
+    try {
+      disk.sync(Files.write(made, bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Folders.move(made, path(copy, which));
+    disk.forget(path(copy, which));
+    disk.sync(copy);
   }
 
   private byte[] encode(List<JournalBatch> batches, long oldestNeeded) {
@@ -171,10 +214,6 @@ final class JournalFiles {
         .putInt(length)
         .putInt(checksum(ByteBuffer.wrap(bytes, HEADER_BYTES, length)));
     return bytes;
-  }
-
-  private Path path(int which) {
-    return paths.get(which);
   }
 
   static int checksum(ByteBuffer bytes) {

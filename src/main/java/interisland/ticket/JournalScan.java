@@ -1,5 +1,7 @@
 package interisland.ticket;
 
+import static java.util.Objects.requireNonNullElse;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
@@ -13,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,26 +27,75 @@ final class JournalScan {
   /** One record, and where it ends. */
   record Entry(int file, int end, long number, long oldestNeeded, List<JournalBatch> batches) {}
 
+  private final Path folder;
   private final boolean countedOn;
   private final List<Entry> entries = new ArrayList<>();
   private @Nullable String damage;
 
-  private JournalScan(boolean countedOn) {
+  private JournalScan(Path folder, boolean countedOn) {
+    this.folder = folder;
     this.countedOn = countedOn;
   }
 
+  /** Reads the better of the copies. If none is sound, it has the sound records of both. */
   static JournalScan of(Disk disk) {
     // The mark is made after the files, so it is read before them.
     boolean countedOn = Files.exists(SideJournal.mark(disk));
     ByteBuffer mark = contents(SideJournal.mark(disk));
-    JournalScan scan = new JournalScan(countedOn);
-    scan.read(List.of(contents(disk, 0), contents(disk, 1)));
     // A crash or a full disk can leave a new mark empty.
     long marked = mark.limit() == Long.BYTES ? mark.getLong() : 0;
-    if (scan.isSound() && marked != 0 && !scan.reaches(marked)) {
-      scan.damage = "tickets/ is an older copy, or has lost its newest record";
+    JournalScan first = new JournalScan(SideJournal.folder(disk), countedOn);
+    if (Files.notExists(SideJournal.twin(disk))) {
+      first.read(marked);
+      return first;
     }
-    return scan;
+    JournalScan twin = new JournalScan(SideJournal.twin(disk), countedOn);
+    UncheckedIOException unread = first.tryToRead(marked);
+    UncheckedIOException twinUnread = twin.tryToRead(marked);
+    if (!countedOn && first.isSound() != twin.isSound()) {
+      // With no mark, a copy that has lost its newest record looks sound.
+      first.damage = requireNonNullElse(first.damage, twin.damage);
+      first.addRecordsOf(twin);
+      return first;
+    }
+    if (twin.isSound() && (!first.isSound() || twin.reaches(first.entries.getLast().number + 1))) {
+      return twin;
+    }
+    if (!first.isSound()) {
+      if (unread != null || twinUnread != null) {
+        throw requireNonNullElse(unread, twinUnread);
+      }
+      first.addRecordsOf(twin);
+    }
+    return first;
+  }
+
+  private @Nullable UncheckedIOException tryToRead(long marked) {
+    try {
+      read(marked);
+      return null;
+    } catch (UncheckedIOException e) {
+      damage = e.getMessage();
+      return e;
+    }
+  }
+
+  private void read(long marked) {
+    read(List.of(contents(JournalFiles.path(folder, 0)), contents(JournalFiles.path(folder, 1))));
+    if (isSound() && marked != 0 && !reaches(marked)) {
+      damage = "tickets/ is an older copy, or has lost its newest record";
+    }
+  }
+
+  private void addRecordsOf(JournalScan other) {
+    Set<Long> held = entries.stream().map(Entry::number).collect(Collectors.toSet());
+    other.entries.stream().filter(each -> !held.contains(each.number)).forEach(entries::add);
+    entries.sort(Comparator.comparingLong(Entry::number));
+  }
+
+  /** The copy that was read. */
+  Path folder() {
+    return folder;
   }
 
   /**
@@ -97,7 +150,7 @@ final class JournalScan {
     }
     for (int file = 0; file < files.size(); file++) {
       if (files.get(file).limit() < JournalFiles.LAP_BYTES) {
-        damage = JournalFiles.name(file) + " is missing or cut short";
+        damage = name(file) + " is missing or cut short";
       }
     }
   }
@@ -123,12 +176,16 @@ final class JournalScan {
       Entry later = ahead > 0 && ahead < JournalFiles.MAX_BYTES ? entry(file, bytes, at) : null;
       if (later != null) {
         entries.add(later);
-        damage = JournalFiles.name(file) + " has sound records after an unsound one";
+        damage = name(file) + " has sound records after an unsound one";
       }
     }
   }
 
-  private static @Nullable Entry entry(int file, ByteBuffer bytes, int at) {
+  private String name(int file) {
+    return folder.getFileName() + "/" + JournalFiles.path(folder, file).getFileName();
+  }
+
+  private @Nullable Entry entry(int file, ByteBuffer bytes, int at) {
     int from = at + JournalFiles.HEADER_BYTES;
     int length = fitsHeader(bytes, at) ? bytes.getInt(at) : 0;
     if (length <= Long.BYTES
@@ -141,7 +198,7 @@ final class JournalScan {
     ByteReader in = new ByteReader(body);
     long number = in.u64();
     if (in.u8() != JournalFiles.FORMAT) {
-      throw new MalformedException(JournalFiles.name(file) + " was written by a later version");
+      throw new MalformedException(name(file) + " was written by a later version");
     }
     long oldestNeeded = number - in.varint();
     List<JournalBatch> batches = new ArrayList<>();
@@ -155,11 +212,7 @@ final class JournalScan {
     return bytes.limit() - at > JournalFiles.HEADER_BYTES + Long.BYTES;
   }
 
-  private static ByteBuffer contents(Disk disk, int file) {
-    return contents(disk.root().resolve(JournalFiles.name(file)));
-  }
-
-  private static ByteBuffer contents(Path path) {
+  static ByteBuffer contents(Path path) {
     try {
       return ByteBuffer.wrap(Files.notExists(path) ? new byte[0] : Files.readAllBytes(path));
     } catch (IOException e) {

@@ -103,9 +103,7 @@ class DamagedFolderTest {
         }
         start();
         // Only what a start needs, and has in no second copy, may stop a lone gateway.
-        boolean vital =
-            Stream.of("log", "tickets", "journaled")
-                .anyMatch(name -> file.startsWith(files.root().resolve(name)));
+        boolean vital = file.equals(files.root().resolve("journaled"));
         if (servesAfterReadingAll()) {
           assertHoldsAll();
         } else {
@@ -151,7 +149,7 @@ class DamagedFolderTest {
     change();
     stop();
     boolean struck = false;
-    for (Path file : filesUnder("log")) {
+    for (Path file : filesOfBothLogs()) {
       struck |= damage(file, early);
     }
     assertThat(struck).isTrue();
@@ -162,10 +160,61 @@ class DamagedFolderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"log", "log-twin"})
+  void aLoneGatewayLosesNoUpdateToDamageInOneCopyOfItsLogAfterAnother(String first)
+      throws IOException {
+    found(1);
+    for (String copy : List.of(first, "log", "log-twin", "log")) {
+      change();
+      Rr unsaved = saved.getLast();
+      change();
+      stop();
+      strike(copy, unsaved);
+      start();
+      assertHoldsAll();
+    }
+    assertThat(node.alarms().active()).map(Alarms.Alarm::kind).doesNotContain("untrusted-folder");
+  }
+
+  @Test
+  void aSalvageTakesTheSoundCopyOfTheLog() throws IOException {
+    found(1);
+    stop();
+    strike("log", saved.getLast());
+    assertThat(salvage().logDamaged()).isFalse();
+    assertHoldsAll();
+  }
+
+  @Test
+  void aSalvageTakesEachEntryFromTheCopyThatHasIt() throws IOException {
+    found(1);
+    Rr early = saved.getLast();
+    for (int i = 0; i < 12; i++) {
+      change();
+    }
+    stop();
+    strike("log", early);
+    strike("log-twin", saved.getLast());
+    start();
+    assertThat(servesAfterReadingAll()).isFalse();
+    assertThat(salvage().logDamaged()).isTrue();
+    assertHoldsAll();
+  }
+
+  private void strike(String copy, Rr record) throws IOException {
+    boolean struck = false;
+    for (Path file : filesUnder(copy)) {
+      struck |= damage(file, record);
+    }
+    assertThat(struck).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLoneGatewayIsSalvagedWithoutAnOldTableOfItsLog(boolean deleted) throws IOException {
     found(1);
     stop();
+    Folders.delete(files.root().resolve("log-twin"));
     Path table =
         filesUnder("log").stream()
             .filter(file -> Disk.isTable(file.toString()))
@@ -190,7 +239,7 @@ class DamagedFolderTest {
     start();
     change();
     stop();
-    for (Path file : filesUnder("log")) {
+    for (Path file : filesOfBothLogs()) {
       if (file.getFileName().toString().startsWith(name)) {
         Harm.MIDDLE_BIT.strike(file);
         if (deleted) {
@@ -352,6 +401,10 @@ class DamagedFolderTest {
     saved.forEach(record -> assertThat(zone.at(record.owner())).containsExactly(record));
     tickets.forEach(
         id -> assertThat(world.await(node.gateway().counter().ticket(id)).slips()).hasSize(1));
+  }
+
+  private List<Path> filesOfBothLogs() throws IOException {
+    return Stream.concat(filesUnder("log").stream(), filesUnder("log-twin").stream()).toList();
   }
 
   /** Leaves out RocksDB's notes, which it never reads, and whose sizes vary. */

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.DataFolder;
 import java.io.UncheckedIOException;
@@ -250,7 +251,10 @@ final class Faults {
     }
   }
 
-  /** An island of three or more survives one lost disk at a time. */
+  /**
+   * An island of three or more survives one lost disk at a time, and an island of one the loss of
+   * one copy of its log or its ticket journal.
+   */
   private void forget(Kind kind, Machine machine) {
     if (kind == Kind.OLD_DISK && !copies.containsKey(machine)) {
       copies.put(machine, machine.disk.copy());
@@ -263,6 +267,17 @@ final class Faults {
       }
       forgetful.put(machine.site, machine);
       trial.referee.note(machine + " loses its disk");
+    } else if (kind == Kind.DAMAGED_DISK
+        && isSettled(machine.site)
+        && machine.serves()
+        && machine.site.voters().equals(List.of(machine))) {
+      String part = workload.pick(List.of("log", "tickets"));
+      if (!Folders.list(machine.disk.root().resolve(part + "-twin")).isEmpty()) {
+        crash(machine);
+        machine.disk.damage(random, random.nextInt(3) == 0 ? part + "-twin" : part);
+        forgetful.put(machine.site, machine);
+        trial.referee.note(machine + " loses a copy of its " + part);
+      }
     }
   }
 

@@ -119,46 +119,95 @@ class JournalFilesTest {
     ANOTHER_NODES
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void damageIsRefusedUntilTheJournalIsNoLongerCountedOn(Harm harm) throws IOException {
+  /** Writes five records, harms {@code tickets/}, and returns the batches that are left there. */
+  private List<Long> writeAndHarm(Harm harm, boolean twinned) throws IOException {
     JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    files.wantTwin(twinned);
     files.append(batch(1, 10), Long.MAX_VALUE);
     long first = files.append(batch(2, JournalFiles.LAP_BYTES), Long.MAX_VALUE);
     LongStream.of(3, 4).forEach(seq -> files.append(batch(seq, 1000), first));
     MemoryDisk older = disk.copy();
     files.append(batch(5, 1000), first);
     assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
-    List<Long> left =
-        switch (harm) {
-          case FOLDER_DELETED -> {
-            Folders.delete(file(0).getParent());
-            yield List.of();
-          }
-          case FILE_DELETED -> {
-            Folders.delete(file(1));
-            yield List.of(2L);
-          }
-          case CUT_SHORT -> {
-            Files.write(file(1), Arrays.copyOf(Files.readAllBytes(file(1)), 1500));
-            yield List.of(2L, 3L);
-          }
-          case ZEROED -> {
-            Files.write(file(0), new byte[JournalFiles.LAP_BYTES]);
-            Files.write(file(1), new byte[JournalFiles.LAP_BYTES]);
-            yield List.of();
-          }
-          case OLDER_FILE_CHANGED -> change(0, 5000, 3L, 4L, 5L);
-          case FIRST_RECORD_CHANGED -> change(1, 1, 2L, 4L, 5L);
-          case MIDDLE_RECORD_CHANGED -> change(1, 1500, 2L, 3L, 5L);
-          case NEWEST_RECORD_CHANGED -> change(1, 2500, 2L, 3L, 4L);
-          case OLDER_COPY -> takeFolderOf(older, 2L, 3L, 4L);
-          case ANOTHER_NODES -> {
-            MemoryDisk other = new MemoryDisk();
-            new JournalFiles(other, 1L << 50, (_, _) -> {}).append(batch(9, 10), Long.MAX_VALUE);
-            yield takeFolderOf(other, 9L);
-          }
-        };
+    return switch (harm) {
+      case FOLDER_DELETED -> {
+        Folders.delete(file(0).getParent());
+        yield List.of();
+      }
+      case FILE_DELETED -> {
+        Folders.delete(file(1));
+        yield List.of(2L);
+      }
+      case CUT_SHORT -> {
+        Files.write(file(1), Arrays.copyOf(Files.readAllBytes(file(1)), 1500));
+        yield List.of(2L, 3L);
+      }
+      case ZEROED -> {
+        Files.write(file(0), new byte[JournalFiles.LAP_BYTES]);
+        Files.write(file(1), new byte[JournalFiles.LAP_BYTES]);
+        yield List.of();
+      }
+      case OLDER_FILE_CHANGED -> change(0, 5000, 3L, 4L, 5L);
+      case FIRST_RECORD_CHANGED -> change(1, 1, 2L, 4L, 5L);
+      case MIDDLE_RECORD_CHANGED -> change(1, 1500, 2L, 3L, 5L);
+      case NEWEST_RECORD_CHANGED -> change(1, 2500, 2L, 3L, 4L);
+      case OLDER_COPY -> takeFolderOf(older, 2L, 3L, 4L);
+      case ANOTHER_NODES -> {
+        MemoryDisk other = new MemoryDisk();
+        new JournalFiles(other, 1L << 50, (_, _) -> {}).append(batch(9, 10), Long.MAX_VALUE);
+        yield takeFolderOf(other, 9L);
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theTwinMendsAnyDamageAndIsMendedInTurn(Harm harm) throws IOException {
+    var _ = writeAndHarm(harm, true);
+    assertThat(Journal.damage(disk)).isEmpty();
+    assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
+
+    disk.overwrite(SideJournal.twin(disk).resolve("journal-1"), 1500, new byte[] {1});
+    new JournalFiles(disk, 9, (_, _) -> {}).prepare();
+    Folders.delete(SideJournal.folder(disk));
+    assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void anOlderCopyLosesToItsTwinEvenIfTheJournalIsNoLongerCountedOn() throws IOException {
+    var _ = writeAndHarm(Harm.OLDER_COPY, true);
+    Folders.delete(SideJournal.mark(disk));
+    assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void damageToBothCopiesIsRefusedAndThenCostsOnlyWhatBothLack() throws IOException {
+    var _ = writeAndHarm(Harm.NEWEST_RECORD_CHANGED, true);
+    disk.overwrite(SideJournal.twin(disk).resolve("journal-1"), 1500, new byte[] {1});
+    assertThatThrownBy(this::recovered).isInstanceOf(MalformedException.class);
+    Folders.delete(SideJournal.mark(disk));
+    assertThat(recovered()).containsExactly(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void aTwinBeginsWithTheEarlierRecordsAndGoesOnceItIsNotWanted() {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    long first = files.append(batch(1, 100), Long.MAX_VALUE);
+    assertThat(SideJournal.twin(disk)).doesNotExist();
+    files.wantTwin(true);
+    files.append(batch(2, 100), first);
+    disk.crash(new Random(1));
+    Folders.delete(SideJournal.folder(disk));
+    assertThat(recovered()).containsExactly(1L, 2L);
+    files.wantTwin(false);
+    files.prepare();
+    assertThat(SideJournal.twin(disk)).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageIsRefusedUntilTheJournalIsNoLongerCountedOn(Harm harm) throws IOException {
+    List<Long> left = writeAndHarm(harm, false);
     assertThatThrownBy(this::recovered).isInstanceOf(MalformedException.class);
     assertThat(Journal.damage(disk)).isPresent();
 

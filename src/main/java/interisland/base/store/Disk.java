@@ -115,6 +115,12 @@ public interface Disk {
     }
   }
 
+  /** Runs two tasks that wait for the disk, side by side if it can, and waits for both. */
+  default void together(Runnable one, Runnable other) {
+    one.run();
+    other.run();
+  }
+
   /** Call it between deleting a file and the next {@link #overwrite} of its path. */
   default void forget(Path file) {}
 

@@ -2,6 +2,7 @@ package interisland.base.store;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,9 @@ import org.rocksdb.util.Environment;
 
 /** A data folder on a real disk, with RocksDB stores. One process at a time may have it open. */
 public final class RocksDisk implements Disk, AutoCloseable {
+  private static final Executor HELPERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("second-copy").daemon().factory());
+
   private final Path root;
   private final FileChannel lock;
   private final Map<Path, FileChannel> overwritten = new ConcurrentHashMap<>();
@@ -176,6 +183,23 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public void overwrite(Path file, long position, byte[] bytes) {
     Folders.write(overwritten.computeIfAbsent(file, Folders::openSynced), position, bytes);
+  }
+
+  @Override
+  public void together(Runnable one, Runnable other) {
+    CompletableFuture<@Nullable Throwable> aside =
+        CompletableFuture.runAsync(other, HELPERS).handle((_, failure) -> failure);
+    Throwable failure;
+    try {
+      one.run();
+    } finally {
+      failure = aside.join();
+    }
+    if (failure != null) {
+      throw Failures.cause(failure) instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failure);
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
 import interisland.cluster.log.LogStore;
+import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.log.Stamp;
@@ -20,8 +21,10 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,7 @@ public final class DataFolder {
   private final Path unchecked;
   private final Path copied;
   private final Twins twins;
+  private final LogTwin logTwin;
   private final Replacement replacement;
   private final AtomicLong scratchNames = new AtomicLong();
 
@@ -61,10 +65,11 @@ public final class DataFolder {
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
     twins = new Twins(disk, scratch);
+    logTwin = new LogTwin(disk, () -> newScratch("log"));
     replacement =
         new Replacement(
             disk,
-            List.of(log, checkpoints),
+            List.of(log, logTwin.folder(), checkpoints),
             List.of(Stamp.folder(disk), Enrolment.folder(disk)),
             List.of(effects(), SideJournal.mark(disk), unchecked, twins.folder(), announced()));
   }
@@ -96,6 +101,10 @@ public final class DataFolder {
     return twins;
   }
 
+  public LogTwin logTwin() {
+    return logTwin;
+  }
+
   public Disk disk() {
     return disk;
   }
@@ -107,7 +116,8 @@ public final class DataFolder {
   /** The size of the stores' write-ahead logs, which a start writes again. */
   public long recentBytes() {
     return Stream.concat(
-            Stream.of(log), checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)))
+            Stream.of(log, logTwin.folder()),
+            checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)))
         .flatMap(store -> Folders.list(store).stream())
         .filter(file -> file.toString().endsWith(".log"))
         .mapToLong(file -> file.toFile().length())
@@ -134,7 +144,7 @@ public final class DataFolder {
   }
 
   public void checkWritable() {
-    List.of(log, checkpoints, Stamp.folder(disk)).forEach(this::checkPermitted);
+    List.of(log, logTwin.folder(), checkpoints, Stamp.folder(disk)).forEach(this::checkPermitted);
     Path probe = Folders.create(scratch).resolve("probe");
     try {
       disk.sync(Files.write(probe, new byte[64 << 10]));
@@ -147,8 +157,8 @@ public final class DataFolder {
 
   private void checkPermitted(Path path) {
     boolean folder = Files.isDirectory(path);
-    boolean permitted =
-        Files.isReadable(path) && (Files.isWritable(path) || !(folder || path.startsWith(log)));
+    boolean written = folder || path.startsWith(log) || path.startsWith(logTwin.folder());
+    boolean permitted = Files.isReadable(path) && (Files.isWritable(path) || !written);
     if (!permitted && Files.exists(path)) {
       throw new UncheckedIOException(
           path + ": permission denied; give it to the node's user",
@@ -282,17 +292,19 @@ public final class DataFolder {
 
   /**
    * Copies what the node still needs of its log into new files. Damage among the older entries,
-   * which nothing but the store's own compaction reads, is left behind. If the copy fails, the log
-   * stays as it is.
+   * which nothing but the store's own compaction reads, is left behind. The twin may have such
+   * damage too, so it is to be made again. If the copy fails, both stay as they are.
    */
   public Contents withLogRewritten(Contents old) {
+    Mark mark = old.checkpoint().manifest().mark();
     try (LogStore from = old.log()) {
       var _ =
           writeNextLog(
               to -> {
-                from.copyAfter(old.checkpoint().manifest().mark(), to);
+                from.copyAfter(mark.position(), mark.term(), to);
                 return true;
               });
+      logTwin.discard();
     } catch (UncheckedIOException e) {
       LOG.warn("could not rewrite the log: {}", e.getMessage());
     }
@@ -342,17 +354,32 @@ public final class DataFolder {
   }
 
   /**
-   * The log after a position, as far as it can be read, however damaged.
+   * The log after a position, as far as it can be read in either copy, however damaged.
    *
    * @param afterGap hears the position of each entry that was the first after lost writes
    */
   public LogStore remainsOfLog(long after, LongConsumer afterGap) {
-    return new LogStore(
-        disk.gatherRemains(
-            log,
-            LogStore.entryKey(after + 1),
-            newScratch("log"),
-            key -> afterGap.accept(LogStore.positionOf(key))));
+    Function<Path, Store> gather =
+        copy ->
+            disk.gatherRemains(
+                copy,
+                LogStore.entryKey(after + 1),
+                newScratch("log"),
+                key -> afterGap.accept(LogStore.positionOf(key)));
+    LogStore remains = new LogStore(gather.apply(log));
+    if (logTwin.exists()) {
+      try (LogStore second = new LogStore(gather.apply(logTwin.folder()))) {
+        second.scanFrom(
+            after + 1,
+            entry -> {
+              if (remains.termAt(entry.position()) < entry.term()) {
+                remains.append(entry);
+              }
+              return true;
+            });
+      }
+    }
+    return remains;
   }
 
   /** The newest checkpoint, with the second copy of its manifest if its own cannot be read. */
@@ -434,23 +461,70 @@ public final class DataFolder {
     }
   }
 
-  /** Opens the log that follows a checkpoint. */
+  /** Opens the log that follows a checkpoint. Its {@link LogTwin} replaces it if that is better. */
   public Contents open(Checkpoint checkpoint) {
-    UnwritableException.during(this::takeNextLog);
-    return load(disk.open(log), checkpoint);
+    return openEither(
+        checkpoint,
+        disk::open,
+        twin -> {
+          try (twin) {
+            twin.store().sync();
+          }
+          LOG.warn("{} was damaged or cut short, and its second copy takes its place", log);
+          UnwritableException.during(
+              () -> {
+                Folders.move(logTwin.folder(), nextLog);
+                disk.sync(disk.root());
+                takeNextLog();
+              });
+          return load(disk.open(log), checkpoint);
+        });
   }
 
   /** As {@link #open(Checkpoint)}, for a reader. See {@link Disk#openApart}. */
   public Contents openApart(Checkpoint checkpoint, Path working) {
-    UnwritableException.during(this::takeNextLog);
-    return load(disk.openApart(log, working), checkpoint);
+    return openEither(
+        checkpoint,
+        copy -> disk.openApart(copy, Folders.create(working.resolve(copy.getFileName()))),
+        twin -> twin);
   }
 
-  private static Contents load(Store store, Checkpoint checkpoint) {
+  /** {@code standIn} makes the log of a twin that is better than the first copy. */
+  private Contents openEither(
+      Checkpoint checkpoint, Function<Path, Store> opener, UnaryOperator<LogStore> standIn) {
+    UnwritableException.during(this::takeNextLog);
+    Mark mark = checkpoint.manifest().mark();
+    LogStore first;
+    try {
+      first = load(opener.apply(log), checkpoint);
+    } catch (UnwritableException e) {
+      throw e;
+    } catch (MalformedException | UncheckedIOException e) {
+      LogStore twin = logTwin.openIfBetter(null, mark, opener);
+      if (twin == null) {
+        throw e;
+      }
+      return new Contents(standIn.apply(twin), checkpoint);
+    }
+    LogStore twin;
+    try {
+      twin = logTwin.openIfBetter(first, mark, opener);
+    } catch (RuntimeException e) {
+      first.close();
+      throw e;
+    }
+    if (twin == null) {
+      return new Contents(first, checkpoint);
+    }
+    first.close();
+    return new Contents(standIn.apply(twin), checkpoint);
+  }
+
+  private static LogStore load(Store store, Checkpoint checkpoint) {
     LogStore opened = new LogStore(store);
     try {
       opened.load(checkpoint.manifest().mark());
-      return new Contents(opened, checkpoint);
+      return opened;
     } catch (RuntimeException e) {
       opened.close();
       throw e;
@@ -499,6 +573,7 @@ public final class DataFolder {
       fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
       fresh.sync();
     }
+    Folders.create(Replacement.within(draft, logTwin.folder()));
     Folders.create(Replacement.within(draft, Enrolment.folder(disk)));
     if (refilled != null) {
       Enrolment.record(disk, draft, refilled);
@@ -520,7 +595,7 @@ public final class DataFolder {
   /** Sets aside what the folder holds, and leaves it empty. */
   public void clear() {
     Path draft = newScratch("next");
-    List.of(log, checkpoints, Enrolment.folder(disk))
+    List.of(log, logTwin.folder(), checkpoints, Enrolment.folder(disk))
         .forEach(part -> Folders.create(Replacement.within(draft, part)));
     replacement.keepOld(draft, false);
     replacement.commit(draft);

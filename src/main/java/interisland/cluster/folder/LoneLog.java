@@ -35,7 +35,7 @@ final class LoneLog {
       if (read.vote().term() < term) {
         read.setVote(new LogStore.Vote(term, null));
       }
-      read.copyAfter(mark, target);
+      read.copyAfter(mark.position(), mark.term(), target);
       return true;
     } finally {
       Folders.delete(working);

@@ -57,13 +57,17 @@ final class Replacement {
   /** Has the old contents set aside, unless it is never called. */
   void keepOld(Path draft, boolean refill) {
     Path kept = Folders.create(draft.resolve(ASIDE));
-    Path journal = SideJournal.folder(disk);
     if (refill) {
       Folders.create(kept.resolve(REFILLED));
-    } else if (Files.exists(journal)) {
-      Folders.copy(journal, within(kept, journal));
-      Folders.list(within(kept, journal)).forEach(disk::sync);
-      disk.sync(within(kept, journal));
+    } else {
+      Stream.of(SideJournal.folder(disk), SideJournal.twin(disk))
+          .filter(Files::exists)
+          .forEach(
+              journal -> {
+                Folders.copy(journal, within(kept, journal));
+                Folders.list(within(kept, journal)).forEach(disk::sync);
+                disk.sync(within(kept, journal));
+              });
     }
     FormatMark.passOn(disk, kept);
     disk.sync(kept);

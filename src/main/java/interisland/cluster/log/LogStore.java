@@ -3,14 +3,17 @@ package interisland.cluster.log;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.store.MirroredStore;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -46,7 +49,7 @@ public final class LogStore implements AutoCloseable {
   /** The term, and the candidate voted for in it. */
   public record Vote(int term, @Nullable Member candidate) {}
 
-  private final Store store;
+  private final MirroredStore store;
   private long base;
   private int baseTerm;
   private boolean unsynced;
@@ -55,9 +58,11 @@ public final class LogStore implements AutoCloseable {
   private List<Long> orderedSkips = List.of();
   private LongSupplier applied = () -> 0;
   private long notedApplied;
+  private long syncedApplied;
+  private @Nullable Consumer<List<List<Member>>> votersWatcher;
 
   public LogStore(Store store) {
-    this.store = store;
+    this.store = new MirroredStore(store);
   }
 
   /** Makes a new log, which follows a checkpoint. */
@@ -97,12 +102,32 @@ public final class LogStore implements AutoCloseable {
   }
 
   /**
-   * As {@link #load}, for a log from which the checkpoint was made, and which may have lost any
-   * entry up to that.
+   * As {@link #load}, for a log from which the checkpoint was made, and which may lack any entry up
+   * to that. It drops the rest of those.
    */
   public void follow(Mark checkpoint) {
-    setBase(checkpoint.position(), checkpoint.term());
+    if (required(BASE).u64() <= checkpoint.position()) {
+      setBase(checkpoint.position(), checkpoint.term());
+    }
     load(checkpoint);
+    store.deleteRange(entryKey(0), entryKey(base + 1));
+  }
+
+  /** Whether two logs that were just loaded end alike, and hold the same promises. */
+  public boolean equalsAtOpening(LogStore other) {
+    return lastAtOpening == other.lastAtOpening
+        && termAt(lastAtOpening) == other.termAt(lastAtOpening)
+        && promises().equals(other.promises());
+  }
+
+  private List<ByteBuffer> promises() {
+    return Page.read(store, new byte[] {ENTRY + 1}, new byte[] {-1}, Integer.MAX_VALUE)
+        .rows()
+        .stream()
+        .filter(row -> !Arrays.equals(row.key(), HORIZON))
+        .flatMap(row -> Stream.of(row.key(), row.value()))
+        .map(ByteBuffer::wrap)
+        .toList();
   }
 
   /** As {@link #orderedSkips}, of a log that was not loaded. */
@@ -143,12 +168,13 @@ public final class LogStore implements AutoCloseable {
   public void track(LongSupplier position) {
     applied = position;
     notedApplied = onceApplied();
+    syncedApplied = notedApplied;
   }
 
   public void noteApplied() {
     long position = applied.getAsLong();
     if (position > notedApplied) {
-      promise(APPLIED, new ByteWriter().u64(position));
+      store.put(APPLIED, new ByteWriter().u64(position).toBytes());
       notedApplied = position;
     }
   }
@@ -189,7 +215,7 @@ public final class LogStore implements AutoCloseable {
         SHOWABLE, showable.least(), showable.awaitsRuling() ? showable.votes() : List.of(NO_VOTE));
   }
 
-  public Store store() {
+  public MirroredStore store() {
     return store;
   }
 
@@ -208,22 +234,44 @@ public final class LogStore implements AutoCloseable {
 
   /** The voters as of its last entry. It reads every entry after the horizon. */
   public List<Member> latestVoters() {
+    return voterLists().getLast();
+  }
+
+  /**
+   * Tells the watcher the voters at the horizon and after each later change: now, before a change
+   * is synced, and, while the store is mirrored, whenever the horizon moves.
+   */
+  public void watchVoters(Consumer<List<List<Member>>> watcher) {
+    votersWatcher = watcher;
+    tellVoters();
+  }
+
+  private void tellVoters() {
+    if (votersWatcher != null) {
+      votersWatcher.accept(voterLists());
+    }
+  }
+
+  private List<List<Member>> voterLists() {
     Mark horizon = horizon();
-    AtomicReference<List<Member>> voters = new AtomicReference<>(horizon.voters());
+    List<List<Member>> lists = new ArrayList<>(List.of(horizon.voters()));
     scanFrom(
         horizon.position() + 1,
         entry -> {
           if (entry.operation()[0] == Operation.VOTERS
               && Operation.decode(entry.operation()) instanceof Operation.Voters change) {
-            voters.set(change.voters());
+            lists.add(change.voters());
           }
           return true;
         });
-    return voters.get();
+    return lists;
   }
 
   public void setHorizon(Mark horizon) {
     store.put(HORIZON, horizon.write(new ByteWriter()).toBytes());
+    if (store.isMirrored()) {
+      tellVoters();
+    }
   }
 
   public Vote vote() {
@@ -266,6 +314,9 @@ public final class LogStore implements AutoCloseable {
             .putInt(entry.term())
             .put(entry.operation())
             .array());
+    if (entry.operation()[0] == Operation.VOTERS) {
+      tellVoters();
+    }
   }
 
   public void dropFrom(long position) {
@@ -284,10 +335,10 @@ public final class LogStore implements AutoCloseable {
   }
 
   /** Durably copies all but the entries that a checkpoint covers, and reads none of those. */
-  public void copyAfter(Mark checkpoint, Store other) {
+  public void copyAfter(long position, int term, Store other) {
     Page.copy(store, new byte[0], new byte[] {ENTRY}, other);
-    Page.copy(store, entryKey(checkpoint.position() + 1), new byte[] {-1}, other);
-    new LogStore(other).setBase(checkpoint.position(), checkpoint.term());
+    Page.copy(store, entryKey(position + 1), new byte[] {-1}, other);
+    new LogStore(other).setBase(position, term);
     other.sync();
   }
 
@@ -414,11 +465,16 @@ public final class LogStore implements AutoCloseable {
 
   /** Makes every promise so far durable. Returns whether that took the disk. */
   public boolean sync() {
-    if (!unsynced) {
+    if (unsynced) {
+      noteApplied();
+      store.sync();
+    } else if (notedApplied > syncedApplied) {
+      // That note may lag, so it is not worth a second sync's wear.
+      store.syncFirst();
+    } else {
       return false;
     }
-    noteApplied();
-    store.sync();
+    syncedApplied = notedApplied;
     unsynced = false;
     return true;
   }

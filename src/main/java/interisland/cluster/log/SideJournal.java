@@ -22,6 +22,11 @@ public record SideJournal(
     return disk.root().resolve("tickets");
   }
 
+  /** The folder's second copy, which an island's only voter keeps. */
+  public static Path twin(Disk disk) {
+    return disk.root().resolve("tickets-twin");
+  }
+
   /**
    * While this file exists, the island counts on the journal. The journal creates it, and notes in
    * it how far it has got. It is deleted when the folder begins anew.

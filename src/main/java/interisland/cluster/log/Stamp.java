@@ -39,8 +39,13 @@ public record Stamp(long name, String identity) {
     return root.resolve("stamps");
   }
 
+  /** Whether the folder has a stamp of this name, as a copy of it does too. */
+  public boolean exists(Disk disk) {
+    return Files.exists(file(disk));
+  }
+
   public boolean isIntact(Disk disk) {
-    return Files.exists(file(disk)) && disk.identity(file(disk)).equals(identity);
+    return exists(disk) && disk.identity(file(disk)).equals(identity);
   }
 
   /** Makes this the log's stamp, and the only one. */

@@ -743,12 +743,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       handOver(checkpoint.format());
       return;
     }
+    checkpoints.reset(checkpoint);
+    data.logTwin().keep(opened, self, checkpoint.manifest().mark(), checkpoints::position);
     votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
     opened.track(applier::applied);
     restamper = new Restamper(opened, environment, peers, random, this::failed);
-    checkpoints.reset(checkpoint);
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(checkpoints.position());

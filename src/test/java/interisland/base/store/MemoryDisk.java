@@ -52,8 +52,7 @@ public final class MemoryDisk implements Disk {
     if (Files.exists(root.resolve(MARK))) {
       write(root.resolve(MARK), durableMark);
     }
-    for (Path file :
-        Stream.concat(files("checkpoints").stream(), files("tickets").stream()).toList()) {
+    for (Path file : files("checkpoints", "tickets", "tickets-twin")) {
       if (!syncedFiles.contains(key(file))) {
         write(file, new byte[0]);
       }
@@ -100,7 +99,12 @@ public final class MemoryDisk implements Disk {
 
   /** Deletes one file of the log or of a checkpoint, or changes a byte in it. */
   public void damage(RandomGenerator random) {
-    List<Path> files = Stream.concat(files("log").stream(), files("checkpoints").stream()).toList();
+    damage(random, "log", "checkpoints");
+  }
+
+  /** Deletes one file in these folders, or changes a byte in it. */
+  public void damage(RandomGenerator random, String... folders) {
+    List<Path> files = files(folders);
     if (files.isEmpty()) {
       return;
     }
@@ -225,7 +229,11 @@ public final class MemoryDisk implements Disk {
     }
   }
 
-  private List<Path> files(String folder) {
+  private List<Path> files(String... folders) {
+    return Stream.of(folders).flatMap(folder -> filesIn(folder).stream()).toList();
+  }
+
+  private List<Path> filesIn(String folder) {
     try (Stream<Path> all =
         Files.exists(root.resolve(folder)) ? Files.walk(root.resolve(folder)) : Stream.empty()) {
       return all.filter(Files::isRegularFile).sorted().toList();

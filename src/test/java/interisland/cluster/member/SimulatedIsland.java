@@ -250,7 +250,7 @@ public final class SimulatedIsland {
     nodes.forEach(Node::start);
   }
 
-  Node newNode() {
+  public Node newNode() {
     nodes.add(new Node("node-" + nodes.size()));
     return nodes.getLast();
   }

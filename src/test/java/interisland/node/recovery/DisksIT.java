@@ -82,12 +82,20 @@ class DisksIT {
   }
 
   @Test
-  void aLoneGatewayWithoutItsTicketJournalWaitsForTheOperator() throws Exception {
+  void aLoneGatewayWithNeitherCopyOfItsTicketJournalWaitsForTheOperator() throws Exception {
     try (Drill drill = Drill.alone("lost-journal", 1)) {
       drill.add(A, "saved.earth.");
       eventually(() -> assertThat(drill.data(A).resolve("journaled")).exists());
+      eventually(() -> assertThat(drill.data(A).resolve("tickets-twin/journal-1")).exists());
       drill.kill(A);
       Folders.delete(drill.data(A).resolve("tickets"));
+      drill.lab().restart(A);
+      drill.await(A, "saved.earth.", "ok");
+      eventually(() -> assertThat(drill.data(A).resolve("tickets/journal-1")).exists());
+
+      drill.kill(A);
+      Folders.delete(drill.data(A).resolve("tickets"));
+      Folders.delete(drill.data(A).resolve("tickets-twin"));
       drill.start(A);
       drill.awaitAlarm(A, "vouch CONFIG --accept-loss");
       assertThatThrownBy(() -> drill.lookUp(A, "saved.earth.")).isInstanceOf(IOException.class);
