@@ -47,6 +47,7 @@ assert seen == DATE + 50, seen
 node.terminate()
 node.wait()
 place = early
+must(f"rm -r {log().parents[1]}/log-twin")  # the second copy is lost too
 with open(log(), "r+b") as file:
     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 1]), place)
 note = log().parents[1] / "roll-call"

@@ -60,6 +60,7 @@ seen = serial(EARTH, "earth.")
 earth.kill()
 earth.wait()
 place = late if CONTROL else early
+must(f"rm -r {log().parents[1]}/log-twin")  # the second copy is lost too
 with open(log(), "r+b") as file:
     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 1]), place)
 salvage = f"{II} salvage earth/earth-1.toml --accept-loss"
