@@ -50,7 +50,7 @@ public final class Claims {
   private boolean reassignmentDue;
 
   /** The origins that have lingering caveats, and perhaps others. */
-  private final SortedSet<String> withLingering = new TreeSet<>();
+  private final NavigableSet<String> withLingering = new TreeSet<>();
 
   Claims(Context context, Registry registry, FeedListener listener) {
     withLingering.addAll(registry.feeds.keySet());

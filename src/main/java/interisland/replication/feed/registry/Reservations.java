@@ -6,8 +6,8 @@ import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.xbill.DNS.Type;
@@ -27,7 +27,7 @@ public final class Reservations {
   private final Tenures tenures;
 
   /** The reserved zones whose names the zone above may have gained in this log entry. */
-  private final SortedSet<Name> suspect = new TreeSet<>();
+  private final NavigableSet<Name> suspect = new TreeSet<>();
 
   Reservations(Context context, Tenures tenures) {
     this.context = context;
