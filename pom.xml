@@ -13,6 +13,8 @@
     <!-- Leaves out the unit tests alone; skipTests also leaves out those against processes. -->
     <skipUnitTests>${skipTests}</skipUnitTests>
     <skipTests>false</skipTests>
+    <!-- The options of every JVM that runs tests. -->
+    <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-MergeStores -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
     <errorprone>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=interisland -XepOpt:NullAway:JSpecifyMode=true -Xep:ArrayRecordComponent:OFF</errorprone>
   </properties>
 
@@ -104,6 +106,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>6.1.3</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -156,15 +164,11 @@
         <version>3.6.1</version>
         <configuration>
           <skipTests>${skipUnitTests}</skipTests>
-          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-MergeStores -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
-        <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-MergeStores -Djdk.util.jar.version=21 -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
-        </configuration>
         <executions>
           <execution>
             <goals>

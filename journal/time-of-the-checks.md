@@ -35,3 +35,18 @@ At fc81eb05 the run took 817 s at a load of 50 to 80. At f4a99a93 it took 642 s,
 - **Splitting `CatchUpTest`.** It is shorter than the simulation's seeds, so it would gain nothing yet.
 
 `bin/test` now runs every stage even after one has failed, and ends with each stage's outcome and time.
+
+## One queue
+
+By 0.6 the run took 1,110 s again. Its stages ran in turn: the launcher, the unit tests, the history checker alone, and the process tests on eight forks. The suite also passes on two cores, so the reason for four cores a fork no longer held.
+
+`checks/suite` now compiles once, and runs everything from one queue. Each job is pinned to cores of its own, two unless it asks for more, so a busy test cannot starve its neighbour's lab. That lets the history checker run beside the rest.
+
+| option | result |
+|---|---|
+| Surefire with 16 forks | Not built. It cannot pin a fork, order classes in a fresh clone, or run the checker beside them. |
+| A JVM for each class | Not built. The 387 classes of unit tests would each start and warm a JVM, which two cores cannot afford. |
+| A job for each process test and each package of unit tests, in no order | 882 s at a load of 37, with all 4,986 tests passing. The package `simulation` alone took 752 s. |
+| The same, with the classes of over 40 s as jobs of their own, longest first, and the three longest dealt into parts | Chosen. |
+
+A class is dealt into parts by its methods' names. The first part takes whatever the others exclude, so a method that the pattern misses still runs. To check that no class was dropped, the reports were compared with the source files: only the two abstract classes were absent.

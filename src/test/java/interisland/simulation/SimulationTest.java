@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** The fixed seeds that every build runs. {@code bin/simulate} runs any others. */
 class SimulationTest {
   private static final int SEEDS = 150;
-  private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {

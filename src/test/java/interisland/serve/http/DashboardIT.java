@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -37,11 +38,11 @@ class DashboardIT {
   private ChromeDriver browser;
 
   @BeforeEach
-  void open() throws IOException {
+  void open(TestInfo test) throws IOException {
     List.of("chromium", "chromedriver", "curl").forEach(Shell::require);
     lab =
         RunningLab.up(
-            "dashboard",
+            "dashboard-" + test.getTestMethod().orElseThrow().getName(),
             """
         relays = ["orbiter"]
         [islands.earth]

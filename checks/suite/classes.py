@@ -1,0 +1,73 @@
+"""Divides the Java tests into jobs, and reads what they report."""
+
+import os
+import re
+from collections import Counter, defaultdict
+from pathlib import Path
+from xml.etree import ElementTree
+
+from pool import Job
+
+SOURCES = Path("src/test/java")
+LONG_ONES = Path(__file__).with_name("long.txt")
+CLASS_PATH = Path("target/test.classpath")
+ROOT_PACKAGE = "interisland."
+
+
+def find(patterns: list[str]) -> dict[str, Path]:
+    """The test classes whose simple names match a pattern, by their full names."""
+    return {
+        ".".join(path.relative_to(SOURCES).with_suffix("").parts): path
+        for path in sorted(SOURCES.rglob("*.java"))
+        if path.stem.endswith(("Test", "IT"))
+        and any(Path(path.stem).match(pattern) for pattern in patterns)
+        and not re.search(rf"\babstract class {path.stem}\b", path.read_text())
+    }
+
+
+def jobs(classes: dict[str, Path], properties: list[str], reports: Path) -> list[Job]:
+    """A class that starts processes or is long is a job. The others have one for each package."""
+    options = ElementTree.parse("pom.xml").findtext("{*}properties/{*}argLine", "").split()
+    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options, *properties, f"@{CLASS_PATH}"]
+
+    def job(name: str, selection: list[str], seconds: float = 0, cores: int = 2) -> Job:
+        console = ["org.junit.platform.console.ConsoleLauncher", "execute", "--fail-if-no-tests"]
+        console += ["--disable-banner", "--disable-ansi-colors", "--details=summary"]
+        console += ["--include-classname=.*", f"--reports-dir={reports / name}"]
+        return Job(name, java + console + selection, cores, seconds)
+
+    rows = (line.split() for line in LONG_ONES.read_text().splitlines() if line[:1] not in "#")
+    long_ones = {name: tuple(map(int, figures)) for name, *figures in rows}
+    made, packages = [], defaultdict(list)
+    for full_name, source in classes.items():
+        name, selection = full_name.removeprefix(ROOT_PACKAGE), [f"--select-class={full_name}"]
+        if name in long_ones or name.endswith("IT"):
+            seconds, cores, parts = long_ones.get(name, (30, 2, 1))
+            for part, methods in enumerate(_parts(source, parts), 1):
+                title = f"{name}-{part}" if parts > 1 else name
+                made.append(job(title, selection + methods, seconds / parts, cores))
+        else:
+            packages[full_name.rpartition(".")[0].removeprefix(ROOT_PACKAGE)] += selection
+    return made + [job(name, selection, 4 * len(selection)) for name, selection in packages.items()]
+
+
+def _parts(source: Path, count: int) -> list[list[str]]:
+    """Filters that deal out a class's methods. The first takes whatever the others do not."""
+    methods = sorted(set(re.findall(r"^  void (\w+)\(", source.read_text(), re.M)))
+    others = [f".*#({'|'.join(methods[part::count])})" for part in range(1, count)]
+    first = [f"--exclude-methodname={pattern}" for pattern in others]
+    return [first, *([f"--include-methodname={pattern}"] for pattern in others)]
+
+
+def outcomes(reports: Path) -> tuple[Counter[str], dict[str, float]]:
+    """How many tests passed, failed and were skipped, and the seconds that each class took."""
+    counts: Counter[str] = Counter()
+    seconds: dict[str, float] = defaultdict(float)
+    for report in reports.glob("*/TEST-*.xml"):
+        for case in ElementTree.parse(report).iter("testcase"):
+            tags = {child.tag for child in case}
+            failed, skipped = tags & {"failure", "error"}, "skipped" in tags
+            counts["failed" if failed else "skipped" if skipped else "passed"] += 1
+            name = case.attrib["classname"].removeprefix(ROOT_PACKAGE).partition("$")[0]
+            seconds[name] += float(case.attrib["time"])
+    return counts, seconds
