@@ -48,6 +48,8 @@ def add_lab_options(made: ArgumentParser) -> None:
     add("--link-seed", type=int, default=1, help="of the losses")
     add("--kill", choices=("leader", "follower", "none"), default="leader")
     add("--load-only", action="store_true", help="stop after the load: read no inbox")
+    # Off unless asked for, since it takes most of a core. See journal/where-the-time-goes.md.
+    add("--phases", action="store_true", help="show where a whole day's time goes")
     add("--keep", action="store_true", help="keep each run's folder, with its logs and data")
 
 

@@ -3,12 +3,14 @@
 import time
 from argparse import Namespace
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 from harness import costs, drain, network, tickets
 from harness.lab import BLACKOUT_S, LIGHT_S, Lab, Traffic
 from harness.load import ATTEMPTS, Figures, Load, threads_for, workload_options
 from harness.machine import Layout, Server, await_true, note
+from harness.phases import Timeline
 from harness.workload import Workload
 
 IDLE_BEFORE_SKIP_S = 4
@@ -52,8 +54,10 @@ def run(
     with (
         network.of(options, layout) as wires,
         Lab(options, workload, turn.preparing(layout), home, network=wires) as lab,
+        (timeline := Timeline(lab)).recording() if options.phases else nullcontext(),
     ):
         note("posting the backlog at Earth")
+        timeline.mark("posting")
         began = time.monotonic()
         lab.post(workload.edits)
         post_s = round(time.monotonic() - began, 1)
@@ -73,8 +77,12 @@ def run(
             tickets=ticket_log,
         ) as load:
             _send_backlog(lab, options.loss > 0)
+            timeline.mark("contact", lab.second_zero + BLACKOUT_S)
+            timeline.mark("sent")
             turn.await_load()
             seen = _receive_backlog(lab, load, workload, options.kill)
+        timeline.mark("light", lab.second_zero + BLACKOUT_S + LIGHT_S)
+        timeline.mark("current", timeline.marks["light"] + (seen.catch_up_s or 0))
         (home / "timeline.tsv").write_text(seen.tally.timeline())
         note(f"the load saw {seen.figures}")
         alive = [server for server in servers if server != seen.killed]
@@ -92,7 +100,11 @@ def run(
             if skip_until(lab, lambda: all(s.serial() == workload.last_serial for s in alive)):
                 figures["catch_up_s"] = round(lab.now() - BLACKOUT_S - LIGHT_S, 1)
         figures["link_bytes"] = lab.link_bytes()
+        timeline.mark("restart")
         figures["rejoin_s"] = _rejoin(lab, seen.killed, workload) if figures["catch_up_s"] else None
+        timeline.mark("back")
+        if options.phases:
+            figures["phases"] = timeline.figures(workload, figures["killed"])
 
         note("waiting for the tickets' replies")
         skip_until(lab, lambda: all(lab.status(each)["tickets_open"] == 0 for each in alive))

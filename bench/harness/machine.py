@@ -95,6 +95,8 @@ class ThreadUse:
     cpu_seconds: float
     turns: int
     user_seconds: float = 0
+    queued_seconds: float = 0
+    on_disk: bool = False
 
 
 @dataclass
@@ -147,10 +149,17 @@ class Server:
         for pid in self._pids():
             for task in Path(f"/proc/{pid}/task").glob("*"):
                 with suppress(OSError, ValueError):
-                    nanos, _, turns = map(int, (task / "schedstat").read_text().split())
+                    nanos, queued, turns = map(int, (task / "schedstat").read_text().split())
                     name = (task / "comm").read_text().strip()
-                    user = int(_stat(f"{pid}/task/{task.name}")[11]) / TICKS
-                    found[int(task.name)] = ThreadUse(name, nanos / 1e9, turns, user)
+                    stat = _stat(f"{pid}/task/{task.name}")
+                    found[int(task.name)] = ThreadUse(
+                        name,
+                        nanos / 1e9,
+                        turns,
+                        int(stat[11]) / TICKS,
+                        queued / 1e9,
+                        stat[0] == "D",
+                    )
         return found
 
     def written_bytes(self) -> float:

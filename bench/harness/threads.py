@@ -11,7 +11,7 @@ LEAST_PERCENT = 0.2
 UNUSED = ThreadUse("", 0, 0)
 
 
-def _kind(thread_name: str) -> str:
+def kind_of(thread_name: str) -> str:
     """`dns-1` and `dns-2` are both `dns`. Linux keeps 15 characters of a name."""
     if thread_name.startswith("napi/"):
         return "arrivals"
@@ -38,7 +38,7 @@ class ThreadMeter:
         for server, cpu_before, threads_before in self.before:
             total += 100 * (server.cpu_seconds() - cpu_before) / server_seconds
             for number, now in server.threads().items():
-                then, kind = threads_before.get(number, UNUSED), _kind(now.name)
+                then, kind = threads_before.get(number, UNUSED), kind_of(now.name)
                 percent[kind] += 100 * (now.cpu_seconds - then.cpu_seconds) / server_seconds
                 user[kind] += 100 * (now.user_seconds - then.user_seconds) / server_seconds
                 turns[kind] += (now.turns - then.turns) / server_seconds
