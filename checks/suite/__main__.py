@@ -24,8 +24,10 @@ OTHER_RELEASES = """9793e0a 60910a2 c1116320 185f5fcb 8884921d
 HISTORY = """INTERISLAND_JAVA_OPTIONS=-XX:TieredStopAtLevel=1
     checks/history run --faults 8 --rate 500 --slow 10 --names 2000 --doctor --no-timed"""
 
-# Java reads its class path from the last file, which does not exist yet when the jobs are made.
-COMPILE = f"""mvn -B --no-transfer-progress -Plint test-compile dependency:build-classpath \
+# Maven would lint no class that an earlier build has left. Java reads its class path from the last
+# file, which does not exist yet when the jobs are made.
+COMPILE = f"""rm -rf target/classes target/test-classes
+mvn -B --no-transfer-progress -Plint test-compile dependency:build-classpath \
     -Dmdep.outputFile=target/libraries
 echo "-cp '$PWD/target/test-classes:$PWD/target/classes:$(<target/libraries)'" >{classes.CLASS_PATH}
 """
