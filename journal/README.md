@@ -99,6 +99,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [repairing-partial-replicas](repairing-partial-replicas.md) | one that is wrong, and one that never moves |
 | [busy-zones](busy-zones.md) | a partial zone that changes faster than its link |
 | [forks-and-restores-of-partial-replicas](forks-and-restores-of-partial-replicas.md) | a partial replica whose origin, or whose island, goes back in time |
+| [made-up-soas](made-up-soas.md) | the SOA of an outside or overridden denial, which dnsmasq took for a real one |
 | [outside-names](outside-names.md) | names from a recursive resolver |
 
 ## Feeds

@@ -14,6 +14,8 @@ Script: `forward_zone_rejects_outside_denial`.
 
 A DS set is the parent's, and a resolver takes an SOA at the name itself for the child's reply. So for DS the owner is the name above. The zone's own SOA moves to the additional section, so the reply still states its zone and serial.
 
+That SOA later [misled dnsmasq](../made-up-soas.md).
+
 **Test.** `OutsideDenialTest`. Without the fix each denial has the SOA of `.`.
 
 **Cost.** Such a denial is one SOA longer, about 35 bytes. Every denial compares its SOA's first name with a constant, and allocates nothing.

@@ -92,7 +92,8 @@ final class OverrideFilter {
       return overridden;
     }
     Rr ours = Overrides.denial(zones, name);
-    if (!soa.owner().equals(ours.owner())
+    if (ours == null
+        || !soa.owner().equals(ours.owner())
         || !Name.fromWire(soa.data(), 0).equals(Name.fromWire(ours.data(), 0))) {
       return false;
     }

@@ -66,18 +66,21 @@ public final class Overrides {
 
   /**
    * The SOA for the denial of a type at an overridden name. A resolver rejects an SOA from beside
-   * the name, so this is the enclosing zone's, or else one made up at the name itself. It is made
-   * up in a resolver's zone too, whose apex may lie above the zone that the client forwards.
+   * the name, so this is the enclosing zone's, or else one made up at the name itself, which no
+   * cache may keep. It is made up below a resolver's apex too, as that may lie above the zone that
+   * the client forwards. It is null at an apex whose serial is not known.
    */
-  public static Rr denial(Zones zones, Name name) {
-    Zone around = zones.enclosing(name);
-    Rr soa =
-        around == null || around.info().withheld() || Delegations.isResolvers(around)
-            ? null
-            : around.soa();
-    return soa == null
-        ? LocalZones.soa(name, TTL_S)
-        : new Rr(soa.owner(), Type.SOA, Math.min(soa.ttl(), TTL_S), soa.data());
+  public static @Nullable Rr denial(Zones zones, Name name) {
+    Zone enclosing = zones.enclosing(name);
+    Zone local = LocalZones.inPlaceOf(enclosing, zones, name.wire(), name.length());
+    Zone around = local == null ? enclosing : local;
+    boolean atApex =
+        around == null ? Delegations.isSuffix(zones, name) : around.apex().equals(name);
+    Rr soa = around == null || around.info().withheld() ? null : around.soa();
+    if (soa != null && (atApex || !Delegations.isResolvers(soa))) {
+      return new Rr(soa.owner(), Type.SOA, Math.min(soa.ttl(), TTL_S), soa.data());
+    }
+    return atApex ? null : LocalZones.soa(name, 0);
   }
 
   /** Refuses records that could not stand in for a name's. */

@@ -203,7 +203,7 @@ public final class Responder {
     byte[] data = soa.data();
     out.start(query, available(query) | ResponseWriter.AA, Rcode.NOERROR);
     out.endSection();
-    out.accept(walk.questionName(), 0, query.nameLength, Type.SOA, soa.ttl(), data, 0, data.length);
+    out.accept(walk.questionName(), 0, query.nameLength, Type.SOA, 0, data, 0, data.length);
     out.endSection();
     if (query.edns) {
       out.opt(query, Rcode.NOERROR);

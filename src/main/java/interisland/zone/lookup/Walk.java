@@ -50,8 +50,8 @@ final class Walk {
   /** The zone above an apex whose DS set was asked for, if it showed no cut. */
   private @Nullable Zone uncut;
 
-  /** The SOA that denies a type at an overridden name, if the chain ended so. */
-  private @Nullable Rr overriddenDenial;
+  /** The SOA of the denial that the chain ended with, if it did and one can be shown. */
+  private @Nullable Rr denial;
 
   /** Where in the last name the owner of a denial's SOA starts, unless that is its own apex. */
   private int denialFrom = AT_APEX;
@@ -115,10 +115,11 @@ final class Walk {
     unprovable = false;
     Zone overrides = Overrides.zone(zones);
     Status ended = null;
+    boolean overridden = false;
     while (ended == null) {
       ChainStep link = last();
       link.node.readFor(type, maxReplyBytes);
-      boolean overridden =
+      overridden =
           overrides != null
               && Overrides.find(overrides, link, scratch)
               && !Overrides.leavesToZone(zones, link, type);
@@ -130,9 +131,6 @@ final class Walk {
       } else if (overridden) {
         note(requireNonNull(zone), link);
         ended = select(link, type, everySet);
-        if (ended == Status.NODATA) {
-          overriddenDenial = Overrides.denial(zones, link.toName());
-        }
       } else if (zone != null && zone.equals(overrides)) {
         ended = count == 1 ? Status.REFUSED : Status.OK;
       } else if (zone != null) {
@@ -162,22 +160,27 @@ final class Walk {
       }
     }
     status = ended;
-    denialFrom = isNegative() ? denialFrom(type) : AT_APEX;
+    chooseDenial(zones, type, overridden);
     return ended;
   }
 
   /**
-   * Where the owner of a denial's SOA starts. A forwarder rejects a denial whose SOA is above the
-   * domain that it forwards. A resolver's zone spans many real zones, so its SOA is put at the
-   * denied name, or for a DS set just above it.
+   * Finds the SOA of a denial. A forwarder rejects one from above the domain that it forwards. A
+   * resolver's zone spans many real zones, so its SOA is shown as low as a real one could be: at a
+   * name that lacks a type, and just above an absent name or DS set. It then has the TTL 0, since a
+   * cache would take it for proof that a zone begins there.
    */
-  private int denialFrom(int type) {
-    Rr soa = denial();
+  private void chooseDenial(Zones zones, int type, boolean overridden) {
     ChainStep link = last();
-    int from = type == Type.DS ? link.name[0] + 1 : 0;
-    return Delegations.isResolvers(soa) && link.length - from > soa.owner().length()
-        ? from
-        : AT_APEX;
+    denialFrom = AT_APEX;
+    denial =
+        !isNegative()
+            ? null
+            : overridden ? Overrides.denial(zones, link.toName()) : soa(requireNonNull(link.zone));
+    if (denial != null && Delegations.isResolvers(denial)) {
+      int from = type == Type.DS || status == Status.NXDOMAIN ? link.name[0] + 1 : 0;
+      denialFrom = link.length - from > denial.owner().length() ? from : AT_APEX;
+    }
   }
 
   /** The age of what was read from a zone. */
@@ -200,7 +203,7 @@ final class Walk {
     answeredSoa = null;
     aroundFirst = null;
     firstSoa = null;
-    overriddenDenial = null;
+    denial = null;
     uncut = null;
   }
 
@@ -263,8 +266,8 @@ final class Walk {
   void authority(RecordSink sink) {
     if (status == Status.REFERRAL) {
       last().emit(sink, maxTtl());
-    } else if (isNegative()) {
-      Rr soa = denial();
+    } else if (denial != null) {
+      Rr soa = denial;
       int minimum = Wire.u32(soa.data(), soa.data().length - Integer.BYTES);
       int ttl = Math.min(soa.ttl(), maxTtl());
       ttl = Integer.compareUnsigned(minimum, ttl) < 0 ? minimum : ttl;
@@ -276,7 +279,7 @@ final class Walk {
       } else {
         ChainStep link = last();
         byte[] data = soa.data();
-        sink.accept(link.name, denialFrom, link.length, Type.SOA, ttl, data, 0, data.length);
+        sink.accept(link.name, denialFrom, link.length, Type.SOA, 0, data, 0, data.length);
       }
     }
     if (proving) {
@@ -341,16 +344,12 @@ final class Walk {
    * @param optional whether to include signatures, if proofs are wanted (RFC 4035, 3.1.1)
    */
   void versions(RecordSink sink, boolean optional) {
-    Name stated = isNegative() ? denial().owner() : answeredSoa == null ? null : answeredSoa.apex();
+    Name stated = denial != null ? denial.owner() : answeredSoa == null ? null : answeredSoa.apex();
     for (int i = 0; i < zonesRead.size(); i++) {
       if (denialFrom != AT_APEX || !zonesRead.get(i).apex().equals(stated)) {
         emitSoa(zonesRead.get(i), proving && optional, sink);
       }
     }
-  }
-
-  private Rr denial() {
-    return overriddenDenial != null ? overriddenDenial : soa(requireNonNull(last().zone));
   }
 
   /**

@@ -589,7 +589,8 @@ class OutsideTest {
   @Test
   void aRealSoaThatLooksLikeTheGatewaysIsBelieved() {
     publish("www.earth. 5 IN A 10.0.0.1");
-    Rr alike = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    Rr alike =
+        Objects.requireNonNull(Overrides.denial(earth.zones.snapshot(), Name.of("www.earth.")));
     dialer.script =
         request -> {
           Message reply = resolve(request);
@@ -670,7 +671,8 @@ class OutsideTest {
   @Test
   void aCachedDenialOfAnOverrideThatHasEndedStaysOnItsIsland() {
     override("www.earth. 300 IN A 10.7.7.7");
-    Rr ours = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    Rr ours =
+        Objects.requireNonNull(Overrides.denial(earth.zones.snapshot(), Name.of("www.earth.")));
     endOverride("www.earth.");
     publish("www.earth. 5 IN A 10.0.0.1");
     dialer.script =
@@ -732,7 +734,8 @@ class OutsideTest {
     broken.add("www.earth.");
     override("www.earth. 300 IN A 10.7.7.7");
     broken.clear();
-    Rr ours = Overrides.denial(earth.zones.snapshot(), Name.of("www.earth."));
+    Rr ours =
+        Objects.requireNonNull(Overrides.denial(earth.zones.snapshot(), Name.of("www.earth.")));
     Rr real = RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
     publish("www.earth. 5 IN A 10.0.0.1");
     dialer.script =
@@ -1250,7 +1253,8 @@ class OutsideTest {
     override("other.earth. 300 IN A 10.0.0.2");
     Rr soa =
         asksTheGateway
-            ? Overrides.denial(earth.zones.snapshot(), Name.of("other.earth."))
+            ? Objects.requireNonNull(
+                Overrides.denial(earth.zones.snapshot(), Name.of("other.earth.")))
             : RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
     dialer.script =
         request -> {

@@ -39,11 +39,14 @@ class OutsideDenialTest {
   @ParameterizedTest
   @CsvSource({
     "www.shop.com., AAAA, www.shop.com.",
-    "none.shop.com., A, none.shop.com.",
+    "none.shop.com., A, shop.com.",
+    "lost.shop.com., A, shop.com.",
+    "nowhere., A, .",
     "alias.shop.com., AAAA, www.shop.com.",
     "www.shop.com., DS, shop.com."
   })
-  void theSoaIsAtTheDeniedNameAndTheZoneIsStillStated(String name, String type, String owner) {
+  void theSoaIsAsLowAsARealOneCouldBeAndNoCacheKeepsAFalseOne(
+      String name, String type, String owner) {
     Rig rig = new Rig();
     rig.load(
         """
@@ -52,10 +55,14 @@ class OutsideDenialTest {
         . 60 NS interisland.invalid.
         www.shop.com. 60 A 192.0.2.1
         alias.shop.com. 60 CNAME www.shop.com.
+        lost.shop.com. 60 CNAME none.shop.com.
         """
             .formatted(SOA));
     Message reply = rig.ask(name, type);
-    assertThat(Rig.section(reply, Section.AUTHORITY)).containsExactly(owner + SOA);
-    assertThat(Rig.section(reply, Section.ADDITIONAL)).containsExactly("." + SOA);
+    boolean atApex = owner.equals(".");
+    assertThat(Rig.section(reply, Section.AUTHORITY))
+        .containsExactly(owner + (atApex ? SOA : SOA.replace("60 IN", "0 IN")));
+    assertThat(Rig.section(reply, Section.ADDITIONAL))
+        .isEqualTo(atApex ? List.of() : List.of("." + SOA));
   }
 }

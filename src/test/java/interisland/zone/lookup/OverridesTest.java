@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.zone.Claim;
 import interisland.zone.file.RecordText;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class OverridesTest {
     assertThat(Rig.section(rig.ask("time.venus.", "AAAA"), Section.AUTHORITY))
         .singleElement()
         .asString()
-        .startsWith("time.venus. 60 IN SOA");
+        .startsWith("time.venus. 0 IN SOA");
   }
 
   @Test
@@ -49,7 +50,45 @@ class OverridesTest {
     assertThat(Rig.section(rig.ask("time.example.org.", "AAAA"), Section.AUTHORITY))
         .singleElement()
         .asString()
-        .startsWith("time.example.org. 60 IN SOA");
+        .startsWith("time.example.org. 0 IN SOA");
+  }
+
+  private List<String> denial(String name) {
+    Message reply = rig.ask(name, "AAAA");
+    assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
+    return Rig.section(reply, Section.AUTHORITY);
+  }
+
+  @Test
+  void atAResolversApexTheDenialHasTheZonesSerial() {
+    String soa =
+        "corp.earth. 60 IN SOA %1$s %1$s 6 1 1 1 60".formatted(Delegations.RESOLVER_SERVER);
+    Name apex = Name.of("corp.earth.");
+    rig.tables.installPartial(apex, Rig.INFO, Rig.HEAD);
+    rig.tables.advance(apex, RecordText.parse(soa), Rig.HEAD);
+    override("corp.earth.");
+    assertThat(denial("corp.earth.")).containsExactly(soa);
+  }
+
+  @Test
+  void soItHasAtABuiltInZonesApex() {
+    rig.tables.setClaims(List.of(new Claim(Name.ROOT, "earth", true)));
+    LocalZones.goOnFrom(rig.tables, Name.of("internal."), 9);
+    override("internal.");
+    assertThat(denial("internal."))
+        .containsExactly("internal. 60 IN SOA localhost. nobody.invalid. 9 3600 1200 604800 300");
+  }
+
+  @Test
+  void anApexWhoseSerialCannotBeShownIsDeniedWithNoSoa() {
+    rig.zone("earth.", 7, "");
+    rig.tables.setInfo(Name.of("earth."), Rig.INFO.withWithheld(true));
+    rig.tables.installPartial(Name.of("luna."), Rig.INFO, Rig.HEAD);
+    rig.tables.setClaims(List.of(Claim.awaited(Name.of("venus."), "venus")));
+    for (String apex : List.of("earth.", "luna.", "venus.")) {
+      override(apex);
+      assertThat(denial(apex)).isEmpty();
+    }
   }
 
   @Test
