@@ -5,7 +5,7 @@ info:
   description: >-
     Every gateway of an island serves the same calls. Times are mission time, in UTC. Each GET but the
     backup also takes HEAD. Calls under /v1/admin/ refuse an unknown parameter. x-access says who may call:
-    anyone; networks (the lookup networks); networks-or-token; update (that right for each zone);
+    anyone; networks (the lookup networks); networks-or-token; token (any); update (that right for each zone);
     zone-admin (the admin right for the zone named); island-admin (the admin right for every zone).
 servers:
   - url: http://127.0.0.1:8053
@@ -120,6 +120,14 @@ paths:
                 add: {type: array, items: {type: string}}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/stamp:
+    get:
+      summary: Get a stamp for the header Interisland-Stamp, which keeps a delayed update or order from undoing a later one
+      x-access: token
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {type: object, properties: {stamp: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:

@@ -35,6 +35,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [delayed-changes](delayed-changes.md) | keeping an update or order that the network delayed from undoing a later one |
 | [zone-table](zone-table.md) | the table off the heap, and its snapshots |
 | [zone-text-and-updates](zone-text-and-updates.md) | reading zone files, and the rules of updates |
 | [record-data](record-data.md) | our own table of record types, and what an origin admits |

@@ -22,6 +22,7 @@ import interisland.serve.http.DnsQueryRoutes;
 import interisland.serve.http.LookupRoutes;
 import interisland.serve.http.PageRoutes;
 import interisland.serve.http.RouteGroup;
+import interisland.serve.http.Stamps;
 import interisland.serve.http.StatusRoutes;
 import interisland.serve.http.UpdateRoutes;
 import java.io.IOException;
@@ -68,10 +69,14 @@ final class Api {
       HealthWatch health,
       List<ZonePattern> hidden,
       InetSocketAddress peer) {
+    Stamps stamps = new Stamps(gateway.island().state(), gateway.island().updates().lastChanges());
     return List.of(
+        stamps,
+        new UpdateRoutes(gateway.updater(), gateway.pauses(), stamps),
         new RecordedOrders(
             gateway.island(),
             gateway.fence(),
+            stamps,
             gateway.identity().self().name(),
             routes(gateway, access, health, hidden, peer)));
   }
@@ -90,7 +95,6 @@ final class Api {
             gateway.desk(),
             gateway.counter(),
             island.partials().usage()),
-        new UpdateRoutes(gateway.updater(), gateway.pauses()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
         new ResumeRoutes(island, gateway.fence(), hidden, gateway::recalled),

@@ -10,6 +10,7 @@ import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.zone.file.ZoneFiles;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +81,10 @@ class UpdateWaitsTest {
   private CompletableFuture<Integer> dynamicUpdate(long connection) {
     Update update = new Update(EARTH.toDnsjava());
     update.add(new Rr(Name.of("n" + names++ + ".earth."), Type.A, 60, new byte[4]).toDnsjava());
-    return leader.gateway().updater().update(update, connection, () -> true, () -> {});
+    return leader
+        .gateway()
+        .updater()
+        .update(update, InetAddress.getLoopbackAddress(), connection, () -> true, () -> {});
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package interisland.dns.access;
 
 import java.net.InetAddress;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -34,6 +35,14 @@ public interface SignedRequests {
      */
     default Replies gatheredOn(Executor loop) {
       return this;
+    }
+
+    /**
+     * When the client's connection last brought something after a silence in which nothing of its
+     * was under way here, in the nanoseconds of a loop.
+     */
+    default OptionalLong silenceEndedAt() {
+      return OptionalLong.empty();
     }
 
     /** Hears that the client has proved that it holds a key. */

@@ -10,10 +10,14 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.serve.http.Call;
+import interisland.serve.http.Router;
 import interisland.zone.Zones;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,13 +27,35 @@ record Orders(StateContext replica, Views views) {
   /** Long enough for the largest zone; a lost majority fails much sooner. */
   static final Duration PATIENCE = Duration.ofMinutes(30);
 
+  /** What the present call must pass before its first command. A later one never stops halfway. */
+  private static final ScopedValue<Queue<Runnable>> BEFORE_FIRST = ScopedValue.newInstance();
+
+  /** Serves an order, whose client may give up while the handler reads and waits. */
+  static void serve(Call call, Router.Handler handler) throws IOException {
+    ScopedValue.where(BEFORE_FIRST, new ArrayDeque<>(List.of(call.permit())))
+        .call(
+            () -> {
+              handler.handle(call);
+              return call;
+            });
+  }
+
+  private static void checkIfFirst() {
+    Runnable check = BEFORE_FIRST.isBound() ? BEFORE_FIRST.get().poll() : null;
+    if (check != null) {
+      check.run();
+    }
+  }
+
   /** Returns once the command is durable, and every later lookup shows its effect. */
   <R> R give(Command<R> command) {
+    checkIfFirst();
     return shown(replica.propose(command), PATIENCE);
   }
 
   /** Gives one command for each part. Returns how many there were. */
   int give(Iterator<byte[]> parts, CommandSeries.PartCommand command) {
+    checkIfFirst();
     return shown(CommandSeries.propose(replica, parts, command), PATIENCE);
   }
 

@@ -2,6 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
+import interisland.dns.Name;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.node.gateway.OrderCommand;
@@ -9,6 +10,7 @@ import interisland.node.gateway.OrderHistory;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
+import interisland.serve.http.Stamps;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -50,10 +52,13 @@ public final class RecordedOrders implements RouteGroup {
 
   private final Island island;
   private final Orders orders;
+  private final Stamps stamps;
   private final String node;
   private final List<RouteGroup> groups;
 
-  public RecordedOrders(Island island, Views views, String node, List<RouteGroup> groups) {
+  public RecordedOrders(
+      Island island, Views views, Stamps stamps, String node, List<RouteGroup> groups) {
+    this.stamps = stamps;
     this.island = island;
     this.orders = new Orders(island.state(), views);
     this.node = node;
@@ -98,7 +103,10 @@ public final class RecordedOrders implements RouteGroup {
     CompletableFuture<Long> noted = island.state().propose(given);
     String outcome = "unknown: the call broke off";
     try {
-      route.handler().handle(call);
+      Stamps.Watch delays = stamps.watch(call);
+      List<Name> zone = call.parameter("zone").map(Name::of).stream().toList();
+      call.checkThroughBody(() -> delays.requireNotOvertaken(zone, () -> Call.await(noted)));
+      Orders.serve(call, route.handler());
       outcome = call.refusal().map(refusal -> outcome(call, refusal)).orElse("done");
     } catch (Refusal refusal) {
       outcome = outcome(call, refusal);

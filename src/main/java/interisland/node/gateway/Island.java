@@ -90,7 +90,7 @@ public record Island(
     ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
     state.add(new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
-    OrderHistory orders = state.add(new OrderHistory(state));
+    OrderHistory orders = state.add(new OrderHistory(state, updates.lastChanges()));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,
         upstream, outside, ownZones, orders);

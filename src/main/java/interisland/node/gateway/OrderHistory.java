@@ -4,12 +4,14 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
+import interisland.origin.update.LastChanges;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The latest orders that operators gave the island, numbered from 1. The state loop owns it. */
-public record OrderHistory(StateContext state) implements StateModule<OrderCommand> {
+public record OrderHistory(StateContext state, LastChanges lastChanges)
+    implements StateModule<OrderCommand> {
   public static final int KEPT = 10_000;
 
   private static final byte[] COUNT = Keyspace.ORDERS.key(0).toBytes();
@@ -49,6 +51,7 @@ public record OrderHistory(StateContext state) implements StateModule<OrderComma
         long number = count() + 1;
         state.store().put(COUNT, Cbor.encode(number));
         put(new Entry(number, state.time(), given, null));
+        lastChanges.ordered(number, state.position());
         if (number > KEPT) {
           state.store().delete(key(number - KEPT));
         }

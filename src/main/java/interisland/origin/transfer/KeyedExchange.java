@@ -54,7 +54,11 @@ public final class KeyedExchange implements SignedRequests {
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
     CompletableFuture<Integer> update(
-        Message message, long connection, BooleanSupplier inTime, Runnable permit);
+        Message message,
+        InetAddress client,
+        long connection,
+        BooleanSupplier inTime,
+        Runnable permit);
   }
 
   private final Access access;
@@ -69,8 +73,8 @@ public final class KeyedExchange implements SignedRequests {
   private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
 
-  /** The numbers of the TCP connections that have brought updates. The loop owns it. */
-  private final Map<Replies, Long> connections = new WeakHashMap<>();
+  /** The loop owns it. */
+  private final Map<Replies, UpdateConnection> connections = new WeakHashMap<>();
 
   /**
    * Makes the exchange.
@@ -225,11 +229,21 @@ public final class KeyedExchange implements SignedRequests {
       return transfers.serve(request);
     }
     request.require(Right.UPDATE);
+    Replies replies = request.replies();
+    TSIGRecord signature = request.message().getTSIG();
+    UpdateConnection connection =
+        replies.streams()
+            ? connections.computeIfAbsent(replies, _ -> new UpdateConnection(random.nextLong()))
+            : null;
+    long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
+    boolean heldUp =
+        connection != null && connection.wasHeldUp(lagMs, replies.silenceEndedAt(), loop.nanos());
     return updater
         .update(
             request.message(),
-            connection(request.replies()),
-            () -> isInTime(request.message().getTSIG()),
+            replies.client(),
+            connection == null ? Updater.NO_CONNECTION : connection.number,
+            () -> !heldUp && isInTime(signature),
             () -> request.require(Right.UPDATE))
         .handleAsync(
             (rcode, failure) ->
@@ -243,12 +257,6 @@ public final class KeyedExchange implements SignedRequests {
     long age = clock.instant().getEpochSecond() - signature.getTimeSigned().getEpochSecond();
     return age <= signature.getFudge().toSeconds()
         && (Math.abs(age) <= 1 || !wasPaused.getAsBoolean());
-  }
-
-  private long connection(Replies replies) {
-    return replies.streams()
-        ? connections.computeIfAbsent(replies, _ -> random.nextLong())
-        : Updater.NO_CONNECTION;
   }
 
   /**

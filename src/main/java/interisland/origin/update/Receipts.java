@@ -4,14 +4,10 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
-import interisland.base.store.Keyspace;
-import interisland.base.store.Page;
 import interisland.base.time.MissionClock;
 import interisland.cluster.state.StateContext;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +81,11 @@ final class Receipts {
   }
 
   private final StateContext replica;
-
-  /** The elapsed time until which each minute's receipts are kept. */
-  private final Map<Long, Long> keptUntil = new TreeMap<>();
+  private final Minutes receipts;
 
   Receipts(StateContext replica) {
     this.replica = replica;
+    receipts = new Minutes(replica, MINUTES, RECEIPTS);
   }
 
   /**
@@ -100,10 +95,9 @@ final class Receipts {
    * send them at any time. So they get the first rcode only if that is still true.
    */
   Object once(Stub stub, Supplier<Object> apply, IntPredicate stillTrue) {
-    byte[] key = key(RECEIPTS, stub.minute()).raw(stub.mac()).toBytes();
-    byte[] row = replica.store().probe(key);
+    byte[] row = receipts.get(stub.minute(), stub.mac());
     if (row == null) {
-      return replica.elapsed() > stub.deadline() ? tooLate() : keep(key, stub, apply.get());
+      return replica.elapsed() > stub.deadline() ? tooLate() : keep(stub, apply.get());
     }
     ByteReader in = new ByteReader(row);
     var _ = in.raw(UNUSED_BYTES);
@@ -121,50 +115,24 @@ final class Receipts {
 
   /** It leaves the outcome open, as the same bytes may have been applied long ago. */
   private static Refusal tooLate() {
-    return new Refusal(Refusal.Reason.UNAVAILABLE, "the update waited too long at this gateway");
+    return new Refusal(
+        Refusal.Reason.UNAVAILABLE, "the update waited too long, on its way or at this gateway");
   }
 
-  private Object keep(byte[] key, Stub stub, Object result) {
+  private Object keep(Stub stub, Object result) {
     ByteWriter receipt = new ByteWriter().raw(new byte[UNUSED_BYTES]);
     if (!result.equals(Rcode.NOERROR)) {
       receipt.raw(Cbor.encode(Outcome.of(result)));
     }
-    replica.store().put(key, receipt.toBytes());
-    long until = replica.elapsed() + stub.keepMs();
-    if (until > keptUntil.getOrDefault(stub.minute(), Long.MIN_VALUE)) {
-      keptUntil.put(stub.minute(), until);
-      replica
-          .store()
-          .put(key(MINUTES, stub.minute()).toBytes(), new ByteWriter().u64(until).toBytes());
-    }
+    receipts.put(stub.minute(), stub.mac(), receipt.toBytes(), stub.keepMs());
     return result;
   }
 
-  /** Drops the minutes that have had their time. */
   void expire() {
-    for (var rest = keptUntil.entrySet().iterator(); rest.hasNext(); ) {
-      Map.Entry<Long, Long> minute = rest.next();
-      if (minute.getValue() < replica.elapsed()) {
-        replica.store().deletePrefix(key(RECEIPTS, minute.getKey()).toBytes());
-        replica.store().delete(key(MINUTES, minute.getKey()).toBytes());
-        rest.remove();
-      }
-    }
+    receipts.expire();
   }
 
   void reload() {
-    keptUntil.clear();
-    Page.walk(
-        replica.store(),
-        Keyspace.UPDATE.key(MINUTES).toBytes(),
-        row -> {
-          ByteReader key = new ByteReader(row.key());
-          var _ = key.raw(Keyspace.TABLE_BYTES);
-          keptUntil.put(key.u64(), new ByteReader(row.value()).u64());
-        });
-  }
-
-  private static ByteWriter key(int table, long minute) {
-    return Keyspace.UPDATE.key(table).u64(minute);
+    receipts.reload();
   }
 }

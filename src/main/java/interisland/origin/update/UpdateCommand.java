@@ -12,7 +12,7 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
    * Independent requests, with a result for each. One that starts with {@link #TRANSACTIONS} holds
    * {@link Transaction}s to its end and gives {@link Applied}; one that starts with {@link
    * #DYNAMIC} holds a {@link DynamicUpdate} and gives its rcode. {@link #SIGNED} is the same with a
-   * {@link Receipts.Stub} first.
+   * {@link Receipts.Stub} and a {@link SigningOrder.Signing} first.
    */
   record Requests(List<byte[]> requests) implements UpdateCommand {
     static final int TRANSACTIONS = 1;

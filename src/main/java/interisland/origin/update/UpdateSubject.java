@@ -33,6 +33,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private final Predicate<Name> followsPrimary;
   private final Staging staging;
   private final Receipts receipts;
+  private final SigningOrder signingOrder;
+  private final LastChanges lastChanges = new LastChanges();
   private final Headroom headroom;
   private final LastUpdates lastUpdates;
   private Predicate<Name> hasSecondary = _ -> false;
@@ -48,11 +50,16 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         new Staging(
             replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
     receipts = new Receipts(replica);
+    signingOrder = new SigningOrder(replica);
   }
 
   /** Takes the test of which zones have a secondary. It reads replicated state. */
   public void connect(Predicate<Name> zoneHasSecondary) {
     hasSecondary = zoneHasSecondary;
+  }
+
+  public LastChanges lastChanges() {
+    return lastChanges;
   }
 
   StateContext replica() {
@@ -75,6 +82,8 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   public void reload() {
     staging.reload();
     receipts.reload();
+    signingOrder.reload();
+    lastChanges.reload(replica.peekPosition());
   }
 
   @Override
@@ -120,12 +129,13 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
       results.add(
           switch (in.u8()) {
             case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), zones);
-            case Requests.SIGNED -> signed(Receipts.Stub.read(in), DynamicUpdate.read(in), zones);
+            case Requests.SIGNED -> signed(in, zones);
             default -> transactions(in, zones);
           });
     }
     opened.values().forEach(zone -> ledger.commit(zone.draft));
     receipts.expire();
+    signingOrder.expire();
     return results;
   }
 
@@ -146,9 +156,14 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     }
   }
 
-  private Object signed(Receipts.Stub stub, DynamicUpdate update, Function<Name, OpenZone> zones) {
+  private Object signed(ByteReader in, Function<Name, OpenZone> zones) {
+    Receipts.Stub stub = Receipts.Stub.read(in);
+    SigningOrder.Signing signing = SigningOrder.Signing.read(in);
+    DynamicUpdate update = DynamicUpdate.read(in);
     return receipts.once(
-        stub, () -> dynamic(update, zones), rcode -> bearsOut(update, rcode, zones));
+        stub,
+        () -> signingOrder.inTurn(signing, update, stub.keepMs(), () -> dynamic(update, zones)),
+        rcode -> bearsOut(update, rcode, zones));
   }
 
   private boolean bearsOut(DynamicUpdate update, int rcode, Function<Name, OpenZone> zones) {
@@ -193,6 +208,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   private OpenZone open(Draft draft, SerialLimits limits) {
+    lastChanges.updated(draft.soa().owner(), replica.peekPosition());
     return new OpenZone(
         draft,
         limits.of(draft.soa().owner(), Serials.of(draft.soa())),

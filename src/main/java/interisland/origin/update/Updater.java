@@ -15,6 +15,7 @@ import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.journal.Pieces;
 import interisland.zone.journal.Weigher;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -179,14 +180,19 @@ public final class Updater {
   /**
    * Applies an RFC 2136 request and gives its rcode. Fails with a refusal if the zone may not take
    * it, the disk is nearly full, too many updates wait, or the island has no majority. A signed
-   * request that the island has taken before gets its first outcome again.
+   * request that the island has taken before gets its first outcome again, and one that its client
+   * has followed with a later update of the same name fails.
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
    * @param inTime whether it may still be applied, by the age of its signature
    * @param permit as in {@link #apply(List, Runnable)}
    */
   public CompletableFuture<Integer> update(
-      Message message, long connection, BooleanSupplier inTime, Runnable permit) {
+      Message message,
+      InetAddress client,
+      long connection,
+      BooleanSupplier inTime,
+      Runnable permit) {
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
@@ -211,6 +217,7 @@ public final class Updater {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.
       (inTime.getAsBoolean() ? stub : stub.overdue()).write(out.u8(Requests.SIGNED));
+      SigningOrder.Signing.of(message.getTSIG(), client).write(out);
     } else {
       out.u8(Requests.DYNAMIC);
     }

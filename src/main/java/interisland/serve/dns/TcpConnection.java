@@ -16,6 +16,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +47,8 @@ final class TcpConnection implements SignedRequests.Replies {
 
   private static final int MAX_MESSAGE_BYTES = 0xffff;
 
+  private static final long SILENCE_NANOS = 2_000_000_000;
+
   /** The bytes begin with the message's length. */
   private record Outgoing(byte[] bytes, CompletableFuture<Boolean> sent) {}
 
@@ -60,6 +63,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private volatile long progressAt = System.nanoTime();
+  private volatile OptionalLong silenceEndedAt = OptionalLong.empty();
 
   // The connection's lock guards these, so that any thread can empty them as it closes.
   private final Queue<Outgoing> outgoing = new ArrayDeque<>();
@@ -70,6 +74,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final TcpStream stream;
   private final TcpFraming requests = new TcpFraming();
   private @Nullable SelectionKey key;
+  private long heardAt = progressAt;
   private int bufferBytes;
   private int writtenOfFirst;
   private boolean socketFull;
@@ -109,12 +114,25 @@ final class TcpConnection implements SignedRequests.Replies {
       SelectionKey selected = register();
       socketFull &= !selected.isWritable();
       if (selected.isReadable()) {
+        heard(System.nanoTime());
         read();
       }
       wake();
     } catch (IOException | CancelledKeyException gone) {
       close();
     }
+  }
+
+  private void heard(long now) {
+    if (underWay.get() == 0 && Math.min(now - heardAt, now - progressAt) >= SILENCE_NANOS) {
+      silenceEndedAt = OptionalLong.of(now);
+    }
+    heardAt = now;
+  }
+
+  @Override
+  public OptionalLong silenceEndedAt() {
+    return silenceEndedAt;
   }
 
   private void read() throws IOException {

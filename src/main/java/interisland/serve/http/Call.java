@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
@@ -189,9 +190,19 @@ public final class Call implements AutoCloseable {
     return caller.grant();
   }
 
-  /** For work that waits: any thread may run this, and it refuses once the grant is lost. */
+  /**
+   * For work that waits: any thread may run this, and it refuses once the grant is lost, or the
+   * client has left.
+   */
   public Runnable permit() {
-    return caller.permit();
+    Runnable granted = caller.permit();
+    BooleanSupplier hasLeft = presence.watch();
+    return () -> {
+      granted.run();
+      if (hasLeft.getAsBoolean()) {
+        throw clientLeft();
+      }
+    };
   }
 
   /**
@@ -222,18 +233,25 @@ public final class Call implements AutoCloseable {
       throw Refusal.invalid("the body broke off");
     }
     if (presence.hasLeft()) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the client closed its connection; keep it open until the reply has come");
+      throw clientLeft();
     }
   }
 
-  /**
-   * Does {@link #requireClient} now, and again at the body's end, behind which a close may wait.
-   */
-  void requireClientThroughBody() {
-    requireClient();
-    body.atEnd(this::requireClient);
+  private static Refusal clientLeft() {
+    return new Refusal(
+        Refusal.Reason.CONFLICT,
+        "the client closed its connection; keep it open until the reply has come");
+  }
+
+  /** Makes a check now, and again at the body's end, behind which a close or a stall may wait. */
+  public void checkThroughBody(Runnable check) {
+    check.run();
+    body.atEnd(check);
+  }
+
+  /** Has all of the body read through a filter. Call it before any is read. */
+  void readThrough(UnaryOperator<InputStream> filter) {
+    body.readThrough(filter);
   }
 
   public boolean hasBody() {

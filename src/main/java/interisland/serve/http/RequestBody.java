@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -26,6 +27,9 @@ import tools.jackson.core.JsonToken;
 
 /** Reads a call's body, and charges the call for what it keeps. The handler's thread owns it. */
 final class RequestBody {
+  /** More than the sockets at both ends hold, by Linux's defaults. */
+  static final int IN_FLIGHT_BYTES = 12 << 20;
+
   /** JSON is held as bytes and as objects. */
   private static final int HELD_A_JSON_BYTE = 16;
 
@@ -41,7 +45,7 @@ final class RequestBody {
   private final Budget.Share share;
   private final Queue<ByteArrayInputStream> ahead = new ArrayDeque<>();
   private @Nullable InputStream body;
-  private Runnable atEnd = () -> {};
+  private final List<Runnable> atEnd = new ArrayList<>();
   private boolean brokenOff;
 
   RequestBody(Request request, Caller caller, Budget.Share share) {
@@ -52,7 +56,11 @@ final class RequestBody {
 
   /** Has a reader that meets the body's end run this check first. */
   void atEnd(Runnable check) {
-    atEnd = check;
+    atEnd.add(check);
+  }
+
+  void readThrough(UnaryOperator<InputStream> filter) {
+    body = filter.apply(rawBody());
   }
 
   /** Whether a read has failed, by silence or a lost connection. */
@@ -80,7 +88,7 @@ final class RequestBody {
         }
         caller.requireUnrevoked();
         if (read < 0) {
-          atEnd.run();
+          atEnd.forEach(Runnable::run);
         }
         return read;
       }

@@ -71,7 +71,7 @@ public final class Router {
       if (path.startsWith(ORDERS)) {
         call.parameters().allowOnly(route.parameters());
         if (!HttpMethod.GET.is(call.method()) && !HttpMethod.HEAD.is(call.method())) {
-          call.requireClientThroughBody();
+          call.checkThroughBody(call::requireClient);
         }
       }
       route.handler().handle(call);

@@ -35,13 +35,15 @@ public final class UpdateRoutes implements RouteGroup {
   /** Long enough for the largest transaction; a lost majority fails much sooner. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
-  /** More than the sockets at both ends hold, by Linux's defaults. */
-  private static final int IN_FLIGHT_BYTES = 12 << 20;
+  /** A batch's outcome, and the log's position then. */
+  private record Saved(Applied applied, long position) {}
 
   private final Updater updater;
   private final Pauses pauses;
+  private final Stamps stamps;
 
-  public UpdateRoutes(Updater updater, Pauses pauses) {
+  public UpdateRoutes(Updater updater, Pauses pauses, Stamps stamps) {
+    this.stamps = stamps;
     this.pauses = pauses;
     this.updater = updater;
   }
@@ -57,6 +59,7 @@ public final class UpdateRoutes implements RouteGroup {
    */
   private final class Upload {
     private final Call call;
+    private final Stamps.Watch delays;
     private final Map<Name, Integer> serials = new HashMap<>();
     private long heardAt = pauses.beforeArrival();
     private boolean hasReadAhead;
@@ -65,13 +68,14 @@ public final class UpdateRoutes implements RouteGroup {
     private int lastGoodLine;
     private long batchHeld;
     private long savingHeld;
-    private @Nullable CompletableFuture<Applied> saving;
+    private @Nullable CompletableFuture<Saved> saving;
     private List<Integer> savingLines = List.of();
     private List<Transaction> batch = new ArrayList<>();
     private List<Integer> batchLines = new ArrayList<>();
 
     Upload(Call call) {
       this.call = call;
+      delays = stamps.watch(call);
     }
 
     void run() throws IOException {
@@ -152,7 +156,11 @@ public final class UpdateRoutes implements RouteGroup {
         readPastPauses();
         var _ = call.grant();
         call.requireClient();
-        saving = updater.apply(batch, call.permit());
+        delays.requireNotOvertaken(batch.stream().map(Transaction::zone).toList(), () -> 0);
+        saving =
+            updater
+                .apply(batch, call.permit())
+                .thenApply(done -> new Saved(done, delays.position()));
         savingLines = batchLines;
         savingHeld = batchHeld;
         batchHeld = 0;
@@ -168,7 +176,7 @@ public final class UpdateRoutes implements RouteGroup {
       while (pauses.anySince(heardAt) || (!hasReadAhead && call.hasWaitedForStart())) {
         hasReadAhead = true;
         heardAt = pauses.now();
-        call.readAhead(IN_FLIGHT_BYTES);
+        call.readAhead(RequestBody.IN_FLIGHT_BYTES);
       }
     }
 
@@ -177,7 +185,9 @@ public final class UpdateRoutes implements RouteGroup {
         return;
       }
       faultLine = savingLines.getFirst();
-      Applied result = Call.await(saving, PATIENCE);
+      Saved saved = Call.await(saving, PATIENCE);
+      Applied result = saved.applied();
+      delays.saved(result.serials().keySet(), saved.position());
       saving = null;
       call.release(savingHeld);
       applied += result.count();

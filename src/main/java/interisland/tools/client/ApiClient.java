@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import interisland.base.codec.Json;
 import interisland.base.health.PlainText;
 import interisland.base.health.Refusal;
+import interisland.serve.http.Stamps;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,6 +65,11 @@ public final class ApiClient {
   /** Gives up on a frozen node after about a minute. */
   private static final Vigil VIGIL = new Vigil(READ_PATIENCE, 5);
 
+  /** A node that is starting accepts connections long before it serves them. */
+  private static final Duration STAMP_PATIENCE = Duration.ofMinutes(1);
+
+  private static final int MAX_ATTEMPTS = 5;
+  private static final String AUTHORIZATION = "Authorization";
   private static final int MAX_REPLY_BYTES = 1 << 30;
 
   /** A reply that is not an error. */
@@ -100,7 +106,7 @@ public final class ApiClient {
   }
 
   public ApiClient withToken(String token) {
-    return withHeader("Authorization", "Bearer " + token);
+    return withHeader(AUTHORIZATION, "Bearer " + token);
   }
 
   public ApiClient withHeader(String name, String value) {
@@ -300,9 +306,38 @@ public final class ApiClient {
 
   /**
    * Tries the next server only while nothing has been sent, as a change must not be made twice. A
-   * server that says that it cannot answer is tried last.
+   * server that says that it cannot answer is tried last. A change that was refused whole, because
+   * another overtook it on its way, is sent again. See {@link Stamps}.
    */
   public Reply post(String path, Body body) throws IOException {
+    KeptBody kept = new KeptBody(body);
+    for (int attempt = 1; ; attempt++) {
+      Post post = beginPost(path);
+      URI server = post.server();
+      HttpURLConnection connection = post.connection();
+      try {
+        return VIGIL.await(
+            () -> {
+              try (OutputStream out = connection.getOutputStream()) {
+                kept.writeTo(out);
+              }
+              return read(server, connection);
+            },
+            () -> status(server.resolve("/healthz")).isPresent());
+      } catch (ApiException e) {
+        if (connection.getHeaderField(Stamps.OVERTAKEN) == null
+            || e.body().path("applied").asLong(0) > 0
+            || !kept.canRepeat()
+            || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private record Post(URI server, HttpURLConnection connection) {}
+
+  private Post beginPost(String path) throws IOException {
     List<String> causes = new ArrayList<>();
     for (URI server : healthyFirst()) {
       HttpURLConnection connection = open(server.resolve(path), Duration.ZERO);
@@ -310,21 +345,32 @@ public final class ApiClient {
       connection.setChunkedStreamingMode(1 << 16);
       connection.setRequestProperty("Content-Type", "application/json");
       try {
+        stamp(server).ifPresent(stamp -> connection.setRequestProperty(Stamps.HEADER, stamp));
         connection.connect();
+        return new Post(server, connection);
+      } catch (ApiException refused) {
+        throw refused;
       } catch (IOException e) {
         causes.add(server + ": " + e.getMessage());
-        continue;
       }
-      return VIGIL.await(
-          () -> {
-            try (OutputStream out = connection.getOutputStream()) {
-              body.writeTo(out);
-            }
-            return read(server, connection);
-          },
-          () -> status(server.resolve("/healthz")).isPresent());
     }
     throw unreachable(causes);
+  }
+
+  /** Empty without a token, and from a server that gives no stamps. */
+  private Optional<String> stamp(URI server) throws IOException {
+    if (!headers.containsKey(AUTHORIZATION)) {
+      return Optional.empty();
+    }
+    long began = System.nanoTime();
+    HttpURLConnection connection = open(server.resolve(Stamps.PATH), STAMP_PATIENCE);
+    if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+      connection.disconnect();
+      return Optional.empty();
+    }
+    JsonNode reply = read(server, connection).body();
+    long tookMs = (System.nanoTime() - began) / 1_000_000;
+    return reply.path("stamp").stringValueOpt().map(stamp -> stamp + ", " + tookMs);
   }
 
   private List<URI> healthyFirst() {

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,8 @@ final class ExchangeRig {
   final LocalReplica replica =
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-  KeyedExchange.Updates updater = (_, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  KeyedExchange.Updates updater =
+      (_, _, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final Transfers transfers =
       new Transfers(
           replica,
@@ -79,8 +81,8 @@ final class ExchangeRig {
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
           (_, _) -> false,
-          (message, connection, inTime, permit) ->
-              updater.update(message, connection, inTime, permit),
+          (message, client, connection, inTime, permit) ->
+              updater.update(message, client, connection, inTime, permit),
           transfers,
           Notifications.NONE,
           loop,
@@ -92,10 +94,17 @@ final class ExchangeRig {
   static class Client implements SignedRequests.Replies {
     final List<byte[]> received = new ArrayList<>();
     boolean tcp = true;
+    InetAddress address = InetAddress.getLoopbackAddress();
+    OptionalLong silenceEndedAt = OptionalLong.empty();
+
+    @Override
+    public OptionalLong silenceEndedAt() {
+      return silenceEndedAt;
+    }
 
     @Override
     public InetAddress client() {
-      return InetAddress.getLoopbackAddress();
+      return address;
     }
 
     @Override

@@ -16,20 +16,31 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIG;
 import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
 
 class ResentUpdateTest {
+  private static final InetAddress CLIENT = InetAddress.getLoopbackAddress();
   private static final long RETRY_MS = 3000;
   private static final Name PRINTER = Name.of("printer.earth.");
 
@@ -163,6 +174,7 @@ class ResentUpdateTest {
     var paused =
         rig.updater.update(
             new Message(first),
+            CLIENT,
             Updater.NO_CONNECTION,
             () -> {
               rig.now = Duration.ofMinutes(16).toMillis();
@@ -172,7 +184,8 @@ class ResentUpdateTest {
             () -> {});
     assertThatThrownBy(() -> rig.replica.await(paused)).hasMessageContaining("too long");
     var expired =
-        rig.updater.update(new Message(first), Updater.NO_CONNECTION, () -> false, () -> {});
+        rig.updater.update(
+            new Message(first), CLIENT, Updater.NO_CONNECTION, () -> false, () -> {});
     assertThatThrownBy(() -> rig.replica.await(expired)).hasMessageContaining("too long");
     assertThat(printer()).containsExactly(address(2));
   }
@@ -200,16 +213,110 @@ class ResentUpdateTest {
     rig.replica.restart(folder);
     rig.now = Duration.ofMinutes(11).toMillis();
     unsignedUpdate();
-    assertThat(rows()).hasSize(2);
+    assertThat(rows()).as("a receipt and a time of signing, each with its minute").hasSize(4);
     rig.now = Duration.ofMinutes(16).toMillis();
     unsignedUpdate();
     assertThat(rows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-200, -61, 0, 59, 200})
+  void aDelayedUpdateDoesNotUndoItsClientsLaterOne(int skewS, @TempDir Path folder)
+      throws IOException {
+    assertThat(send(at(skewS + 2, update -> update.delete(PRINTER.toDnsjava())), udp())).isZero();
+    rig.replica.restart(folder);
+
+    assertThat(send(moveAt(skewS, 1), udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(moveAt(skewS - 70, 1), new Client())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+    assertThat(send(at(skewS, update -> update.add(record("b.earth. 60 TXT b"))), udp())).isZero();
+    assertThat(send(moveAt(skewS + 1, 2), udp())).as("sent together").isZero();
+    assertThat(send(moveAt(skewS, 1), udp())).isEqualTo(Rcode.SERVFAIL);
+  }
+
+  @Test
+  void aHostWithASlowClockSharesAKeyAndAName() throws IOException {
+    Client slow = udp();
+    slow.address = InetAddress.getByName("127.0.0.2");
+
+    assertThat(send(moveAt(0, 1), udp())).isZero();
+    assertThat(send(moveAt(-40, 2), slow)).isZero();
+    assertThat(send(moveAt(-40, 3), connectionOf(slow))).isZero();
+    assertThat(printer()).containsExactly(address(3));
+  }
+
+  @Test
+  void allThatLayInAConnectionThroughItsSilenceFails() throws IOException {
+    Client stalled = new Client();
+    endSilence(stalled);
+
+    for (int signedS = -9; signedS <= -3; signedS += 3) {
+      assertThat(send(moveAt(signedS, 1), stalled)).isEqualTo(Rcode.SERVFAIL);
+    }
+    assertThat(printer()).isEmpty();
+    assertThat(send(moveAt(0, 2), stalled)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void aConnectionsOwnLagIsAllowedFor(int skewS) throws IOException {
+    Client client = new Client();
+    assertThat(send(moveAt(skewS, 1), client)).isZero();
+    endSilence(client);
+    assertThat(send(moveAt(skewS, 2), client)).isZero();
+    endSilence(client);
+
+    byte[] late = at(skewS - 5, update -> update.add(record("b.earth. 60 TXT b")));
+    assertThat(send(late, client)).isEqualTo(Rcode.SERVFAIL);
+  }
+
+  @Test
+  void aSlowClockThatFirstWritesAfterASilenceFailsOnlyUntilTheNext() throws IOException {
+    Client client = new Client();
+    endSilence(client);
+    assertThat(send(moveAt(-40, 1), client)).isEqualTo(Rcode.SERVFAIL);
+    endSilence(client);
+
+    assertThat(send(moveAt(-40, 1), client)).isZero();
+  }
+
+  private void endSilence(Client client) {
+    rig.scheduler.runFor(2000);
+    client.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
+  }
+
+  private static Client connectionOf(Client other) {
+    Client client = new Client();
+    client.address = other.address;
+    return client;
+  }
+
+  private byte[] moveAt(int seconds, int host) {
+    return at(seconds, update -> update.replace(address(host).toDnsjava()));
+  }
+
+  /** Signs by a clock that is so far ahead of the gateway's, which stands still. */
+  private byte[] at(int seconds, Consumer<Update> filling) {
+    if (rig.wallTime == null) {
+      rig.wallTime = Instant.now().truncatedTo(ChronoUnit.MINUTES);
+    }
+    Update update = new Update(ExchangeRig.EARTH.toDnsjava());
+    update.getHeader().setID(++ids);
+    filling.accept(update);
+    update.setTSIG(
+        new TSIG(
+            TSIG.HMAC_SHA256,
+            Name.of("ops.").toDnsjava(),
+            new SecretKeySpec(ExchangeRig.SECRET, "HmacSHA256"),
+            Clock.fixed(rig.wallTime.plusSeconds(seconds), ZoneOffset.UTC)));
+    return update.toWire(Message.MAXLENGTH);
   }
 
   private void unsignedUpdate() {
     rig.replica.await(
         rig.updater.update(
             new Update(ExchangeRig.EARTH.toDnsjava()),
+            CLIENT,
             Updater.NO_CONNECTION,
             () -> true,
             () -> {}));

@@ -23,6 +23,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,6 +43,7 @@ import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
 
 class UpdaterTest {
+  private static final InetAddress CLIENT = InetAddress.getLoopbackAddress();
   private static final int LARGE = 20_000;
   private static final Name EARTH = Name.of("earth.");
   private static final String WWW = "www.earth. 60 IN A 10.0.0.1";
@@ -354,19 +356,27 @@ class UpdaterTest {
             () ->
                 replica.await(
                     updater.update(
-                        new Update(name("mars.")), Updater.NO_CONNECTION, () -> true, () -> {})))
+                        new Update(name("mars.")),
+                        CLIENT,
+                        Updater.NO_CONNECTION,
+                        () -> true,
+                        () -> {})))
         .hasMessageContaining("there is no zone mars.")
         .satisfies(refusedAs(Refusal.Reason.NOT_FOUND));
     assertThatThrownBy(
             () ->
                 replica.await(
                     updater.update(
-                        new Update(name("luna.")), Updater.NO_CONNECTION, () -> true, () -> {})))
+                        new Update(name("luna.")),
+                        CLIENT,
+                        Updater.NO_CONNECTION,
+                        () -> true,
+                        () -> {})))
         .hasMessageContaining("belongs to the island luna")
         .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
     assertThat(
             replica.await(
-                updater.update(new Message(), Updater.NO_CONNECTION, () -> true, () -> {})))
+                updater.update(new Message(), CLIENT, Updater.NO_CONNECTION, () -> true, () -> {})))
         .isEqualTo(Rcode.FORMERR);
   }
 
@@ -400,7 +410,7 @@ class UpdaterTest {
       Update update = new Update(name("earth."));
       update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
-      results.add(updater.update(update, Updater.NO_CONNECTION, () -> true, () -> {}));
+      results.add(updater.update(update, CLIENT, Updater.NO_CONNECTION, () -> true, () -> {}));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -420,7 +430,7 @@ class UpdaterTest {
     try {
       return replica.await(
           updater.update(
-              new Message(update.toWire()), Updater.NO_CONNECTION, () -> true, () -> {}));
+              new Message(update.toWire()), CLIENT, Updater.NO_CONNECTION, () -> true, () -> {}));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -459,13 +469,16 @@ class UpdaterTest {
     awaitBusy();
     Name wrap = Name.of("wrap.");
     var first =
-        updater.update(adding("earth.", "host.earth. 1 A 1.1.1.1"), 7, () -> true, () -> {});
+        updater.update(
+            adding("earth.", "host.earth. 1 A 1.1.1.1"), CLIENT, 7, () -> true, () -> {});
     var second =
-        updater.update(adding("wrap.", "alias.wrap. 1 CNAME host.earth."), 7, () -> true, () -> {});
+        updater.update(
+            adding("wrap.", "alias.wrap. 1 CNAME host.earth."), CLIENT, 7, () -> true, () -> {});
     Transaction other =
         new Transaction(wrap, List.of(), List.of(RecordText.parse("b.wrap. 1 TXT x")));
     var bothZones = updater.apply(List.of(add(SECOND), other));
-    replica.await(updater.update(adding("wrap.", "a.wrap. 1 TXT x"), 8, () -> true, () -> {}));
+    replica.await(
+        updater.update(adding("wrap.", "a.wrap. 1 TXT x"), CLIENT, 8, () -> true, () -> {}));
     assertThat(apply(other).count()).isOne();
     assertThat(List.of(large, first, second, bothZones)).noneMatch(CompletableFuture::isDone);
     replica.await(second);

@@ -84,7 +84,7 @@ final class SocketIsland implements AutoCloseable {
           new KeyedExchange(
               access,
               (_, _) -> false,
-              (_, _, _, _) -> CompletableFuture.completedFuture(0),
+              (_, _, _, _, _) -> CompletableFuture.completedFuture(0),
               transfers,
               Notifications.NONE,
               loop,

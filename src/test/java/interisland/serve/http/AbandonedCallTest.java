@@ -2,6 +2,7 @@ package interisland.serve.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.access.Access;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,31 @@ class AbandonedCallTest {
   void norIsOneWithALongBody() throws IOException {
     assertThat(abandon("/v1/admin/order", LINES, 0)).contains("closed its connection");
     assertThat(carriedOut).isFalse();
+  }
+
+  @Test
+  void workThatWaitsLosesItsPermitWhenTheClientLeaves() throws Exception {
+    InetAddress local = InetAddress.getLoopbackAddress();
+    CompletableFuture<Runnable> permit = new CompletableFuture<>();
+    CompletableFuture<Boolean> judged = new CompletableFuture<>();
+    Router.Handler waiting =
+        call -> {
+          permit.complete(call.permit());
+          call.json(200, Call.await(judged));
+        };
+    try (LiveIsland island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+        var port = ApiServer.listen(new InetSocketAddress(local, 0));
+        Socket client = new Socket(local, port.socket().getLocalPort());
+        var _ =
+            new ApiServer(
+                port, Optional.empty(), island.access, List.of(all -> all.post("/w", waiting)))) {
+      client.getOutputStream().write(request("/w", "", 0));
+      permit.get().run();
+      client.shutdownOutput();
+
+      assertThatThrownBy(permit.get()::run).hasMessageContaining("closed its connection");
+      judged.complete(true);
+    }
   }
 
   @Test

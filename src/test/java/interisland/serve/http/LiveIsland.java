@@ -109,7 +109,8 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
     List<Token> tokens =
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));
     access = new Access(tokens, List.of(), networks);
-    updateRoutes = new UpdateRoutes(new Updater(updates, this), new Pauses(ticks));
+    Stamps stamps = new Stamps(state, updates.lastChanges());
+    updateRoutes = new UpdateRoutes(new Updater(updates, this), new Pauses(ticks), stamps);
     server =
         new ApiServer(
             ApiServer.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
@@ -119,6 +120,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
                 new LookupRoutes(
                     state, this, desk, new TicketReader(tickets, this), partials.usage()),
                 updateRoutes,
+                stamps,
                 new StatusRoutes(
                     "mars-1",
                     state,

@@ -1,0 +1,46 @@
+# Changes that the network delayed
+
+## The problem
+
+A client gives up on a change, makes it by another way, and later deletes the record. The first path then returns, and the gateway applies the first change. `delayed_nsupdate_undoes_later_update` showed a deleted name back on every island.
+Earlier mends looked for [the client's close](bugs/abandoned_large_upload_undoes_later_update.md), or for [a pause of the gateway](bugs/abandoned_nsupdate_undoes_later_update.md). Neither sees a delay that is in the network.
+
+## Signed updates
+
+The time of signing is the only evidence, and it comes from the client's clock.
+
+| rule | result |
+|---|---|
+| Keep the latest time for each key | Hosts share keys, and one with a slow clock could change nothing. |
+| For each key and name | Two DHCP servers share a key. The one that is 40 s slow is refused each name that the other has just touched. |
+| Refuse one that is 5 s old, if anyone has changed the name since | A slow ACME client could never change a busy name. |
+| **For each key, address and name, with 1 s of slack** | Chosen. It costs one more row for each name, kept as long as the receipts. |
+| **Over TCP, refuse what was signed well before a silence ended** | Chosen too, since the later change may come from another address or another writer. A slow clock writes as soon as it has connected. |
+
+The first form of the TCP rule judged only the request that ended the silence. Pipelined requests behind it would then have passed, so each is compared with the moment at which the silence ended.
+The allowance for the client's clock is the least lag since the silence before. The least of all time would refuse a connection for good once its client's clock was set back.
+
+## Commands
+
+A command gets a stamp, and sends it with its change.
+
+| rule | result |
+|---|---|
+| The log keeps each zone's latest stamp in elapsed time, and refuses an earlier one | Elapsed time moves in steps of 10 s. An upload of 10 s never gets into a zone that changes every 3 s. |
+| The same with log positions, which the gateway renews for a timely call | Two stamps are equal on an idle island, which is the very case to catch. A follower that lags by one entry is refused in a busy zone. Changes without a stamp protect nothing. |
+| Refuse every call that was held up | It needs no state, but any stall of 2 s would end a large upload. |
+| **Refuse a call that was held up, if its zone was updated or an order was given since** | Chosen. A timely call is never compared, so busy zones starve nobody. Every writer counts. |
+
+These were weighed by reading, and only the last was built. It needs no stored row and no new command. Each gateway notes in memory where each zone was last updated, and reads that behind a barrier. After a restart all counts as changed, which costs a held-up call one more try.
+
+An upload's own earlier batches would have counted against it, so it notes where they were saved. It stops being held up after 12 MiB more, since no socket holds that much: its client has written since.
+
+A change could also outlive its client's close in a gateway's queue. The permit that is asked before each proposal now looks at the socket, and an order asks it before its first command.
+
+## What is left
+
+- A change that trickles in with no stall of 2 s looks like a slow upload. Counting the whole wait would keep every slow upload out of a busy zone.
+- A client may give up after the last look, while its change is on its way into the log.
+- An update by UDP from another address has the bytes of a timely one from a slow clock.
+
+Each command costs one more call. Tests: `ResentUpdateTest`, `StampsTest`, `AbandonedCallTest` and `DelayedOrderIT`.

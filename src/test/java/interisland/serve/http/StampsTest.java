@@ -1,0 +1,174 @@
+package interisland.serve.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.dns.Name;
+import interisland.dns.access.Access;
+import interisland.tools.client.ApiClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Updates that the network held up, whose client's close has not reached the node. */
+class StampsTest {
+  private static final long STALL_MS = 2600;
+  private static final String ADD = "{\"zone\":\"mars\",\"add\":[\"a.mars. 60 A 192.0.2.2\"]}\n";
+  private static final String DELETE = ADD.replace("add", "delete");
+
+  private LiveIsland island;
+  private ApiClient client;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    island = new LiveIsland(folder, Optional.empty(), Access.PRIVATE_NETWORKS);
+    URI server = URI.create("http://127.0.0.1:" + island.server.address().getPort());
+    client = new ApiClient(List.of(server)).withToken(LiveIsland.TOKEN);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    island.close();
+  }
+
+  @Test
+  void aLateCallDoesNotUndoALaterChangeThoughThatChangedNothing() throws IOException {
+    String reply = send(stamp(), () -> stall(DELETE), "", () -> {}, ADD);
+
+    assertThat(reply).contains("409", Stamps.OVERTAKEN, "\"applied\":0");
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void norDoesOneWhoseBodyStalls() throws IOException {
+    assertThat(send(stamp(), () -> {}, ADD, () -> stall(DELETE), ADD)).contains("\"applied\":0");
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void norDoTheLaterBatchesOfALongOne() throws IOException {
+    String first = ADD.repeat(5000);
+    Runnable onceSaved =
+        () -> {
+          while (!hasName()) {
+            pause(10);
+          }
+          pause(500);
+          stall(DELETE);
+        };
+
+    assertThat(send(stamp(), () -> {}, first + ADD, onceSaved, ADD)).contains("\"applied\":5000");
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void aLateCallIsAppliedIfOnlyItHasChangedTheZone() throws IOException {
+    String half = ADD.repeat(7000);
+    Runnable idle = () -> pause(STALL_MS);
+
+    assertThat(send(stamp(), idle, half, idle, half)).contains("\"applied\":14000");
+  }
+
+  @Test
+  void aSlowUploadGetsIntoABusyZone() throws IOException {
+    String padding = " ".repeat(1 << 20) + "\n";
+    ApiClient.Body slow =
+        out -> {
+          for (int i = 0; i < 8; i++) {
+            out.write((ADD + padding).getBytes(UTF_8));
+            update(DELETE);
+            pause(500);
+          }
+        };
+
+    assertThat(client.post(UpdateRoutes.PATH, slow).body().path("applied").asInt()).isEqualTo(8);
+  }
+
+  @Test
+  void aClientThatStillWaitsSendsItsChangeAgain() throws IOException {
+    ApiClient.Body stalling =
+        out -> {
+          out.write(ADD.getBytes(UTF_8));
+          out.flush();
+          pause(500);
+          stall(DELETE);
+        };
+
+    assertThat(client.post(UpdateRoutes.PATH, stalling).body().path("applied").asInt()).isOne();
+    assertThat(hasName()).isTrue();
+  }
+
+  @Test
+  void aStampOfAnotherEpochIsOlderThanEveryChange() throws IOException {
+    String stamp = "9" + stamp();
+
+    assertThat(send(stamp, () -> {}, "", () -> {}, ADD)).contains(Stamps.OVERTAKEN);
+  }
+
+  @Test
+  void aBadStampIsRefused() {
+    ApiClient other = new ApiClient(client.servers()).withHeader(Stamps.HEADER, "soon");
+
+    assertThatThrownBy(() -> other.post(UpdateRoutes.PATH, ADD.getBytes(UTF_8)))
+        .hasMessageContaining("needs a stamp from /v1/stamp");
+  }
+
+  private String stamp() throws IOException {
+    return client.get(Stamps.PATH).body().path("stamp").asString();
+  }
+
+  /** Sends a call whose head and last part each wait for something. */
+  private String send(String stamp, Runnable before, String first, Runnable between, String last)
+      throws IOException {
+    String head =
+        "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(
+                UpdateRoutes.PATH,
+                LiveIsland.TOKEN,
+                Stamps.HEADER,
+                stamp,
+                first.length() + last.length());
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort())) {
+      before.run();
+      socket.getOutputStream().write((head + first).getBytes(UTF_8));
+      pause(500);
+      between.run();
+      socket.getOutputStream().write(last.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private void stall(String meanwhile) {
+    pause(STALL_MS);
+    update(meanwhile);
+  }
+
+  private void update(String line) {
+    try {
+      var _ = client.post(UpdateRoutes.PATH, line.getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static void pause(long millis) {
+    for (long end = System.nanoTime() + millis * 1_000_000; System.nanoTime() - end < 0; ) {
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+  }
+
+  private boolean hasName() {
+    return !island.latest().zones().get(Name.of("mars.")).at(Name.of("a.mars.")).isEmpty();
+  }
+}
