@@ -32,3 +32,21 @@ The last two rows come nearest. Both are lies: programs get "no such name", whic
 So the reply stays SERVFAIL, and `docs/guide/hosts.md` gives a set-up that is safe: one search domain, held whole and with no wildcard, or none.
 With `search mars`, `search .` or a final dot, all four clients gave a temporary failure for a miss, and never another machine.
 `search mars earth` was right too, but the documented rule does not depend on an order that DHCP and VPNs rearrange.
+
+## Later: a wildcard does not answer a name that has just failed
+
+The rule above left case B to the operator, and `search_list_gives_wildcards_address` showed it in plain use: glibc connected to the wildcard's address for a whole outage.
+No reply to the miss stops glibc, but the gateway sees both queries. So it remembers each failure by address and name, and fails a wildcard's answer to a name that begins with one.
+
+| choice | why |
+|---|---|
+| Only a wildcard's answer fails | A real name may be what the host meant. Other lookups pay one test of a byte that they have just read. |
+| A table of 65,536 words in each gateway, and nothing replicated | glibc asks every server at each step. A flood only overwrites entries, and the second query comes within milliseconds. |
+| Any SERVFAIL counts, and a miss that is refused | glibc goes on after all of them. |
+| 2 s, and not the 10 s first planned | Behind one cache, any host's miss of `www.example.com` stops `www.example.com.proxy.tharsis`. |
+| 12 s if the failure repeats after a gap | With its first server dead, glibc waits 1 to 5 s before each try, and tries each name two or three times. So 2 s would let the last try through. |
+| A refused wildcard does not prolong its own refusal | A program that retried each second would never get its answer. |
+
+A gateway that is behind passes lookups to a peer, whose answer does not say whether it is a wildcard's. It then fails any answer to such a name.
+
+It cannot help a host that tries its search list first, as with `ndots:5`: nothing has failed yet. Tests: `SearchListsTest`.

@@ -7,6 +7,7 @@ import interisland.base.udp.UdpSocket;
 import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.state.View;
+import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.xbill.DNS.Rcode;
 
 /**
  * Both ends of the lookups that a node which is behind passes to a peer. This code runs seldom, so
@@ -26,6 +28,7 @@ final class Forwarding {
   private final MissionClock clock;
   private final Misses misses;
   private final CostlyLookups costly;
+  private final SearchLists searchLists;
   private final Counters counters;
 
   // The fence's loop owns these.
@@ -38,6 +41,7 @@ final class Forwarding {
       MissionClock clock,
       Misses misses,
       CostlyLookups costly,
+      SearchLists searchLists,
       Counters counters,
       QueryProcessor respondent) {
     this.fence = fence;
@@ -45,6 +49,7 @@ final class Forwarding {
     this.clock = clock;
     this.misses = misses;
     this.costly = costly;
+    this.searchLists = searchLists;
     this.counters = counters;
     this.respondent = respondent;
     fence.answerPassed(this::answerForPeer);
@@ -59,8 +64,24 @@ final class Forwarding {
         passed.array(),
         answer -> {
           counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
-          reply.accept(answer);
+          reply.accept(answer.length == 0 ? answer : screened(message, client, tcp, answer));
         });
+  }
+
+  /**
+   * The peer does not know what has failed for this host here, and its answer does not say whether
+   * it is a wildcard's.
+   */
+  private byte[] screened(byte[] message, InetAddress client, boolean tcp, byte[] answer) {
+    query.parse(message, 0, message.length, tcp);
+    int rcode = QueryProcessor.rcode(answer);
+    if (rcode == Rcode.SERVFAIL) {
+      searchLists.failed(query, Host.of(client));
+    } else if (rcode == Rcode.NOERROR && searchLists.followsFailure(query, Host.of(client))) {
+      respondent.responder.failAsSearched(query);
+      return respondent.take();
+    }
+    return answer;
   }
 
   /**
@@ -103,8 +124,8 @@ final class Forwarding {
     query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
     long now = clock.now();
     CompletableFuture<byte[]> later = null;
-    if (!respondent.respond(query, view, now)) {
-      InetAddress client = address(Arrays.copyOfRange(bytes, 2, start));
+    InetAddress client = address(Arrays.copyOfRange(bytes, 2, start));
+    if (!respondent.respond(query, view, now, () -> Host.of(client))) {
       later =
           respondent.wasCostly()
               ? costly.answer(query, view, now, client, respondent)

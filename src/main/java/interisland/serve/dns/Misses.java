@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Rcode;
 
 /**
  * Replies to the DNS port's misses. A refusal or a repeat is dealt with on the caller's thread, so
@@ -26,11 +27,19 @@ final class Misses {
   private final MissionClock clock;
   private final Loop loop;
   private final QueryProcessor late;
+  private final SearchLists searchLists;
   private final Floods floods;
   private final WaitingMisses waiting = new WaitingMisses();
 
   /** The respondent is its own, for the replies that had to wait. */
-  Misses(Desk desk, Views views, MissionClock clock, Loop loop, QueryProcessor late) {
+  Misses(
+      Desk desk,
+      Views views,
+      MissionClock clock,
+      Loop loop,
+      SearchLists searchLists,
+      QueryProcessor late) {
+    this.searchLists = searchLists;
     this.views = views;
     this.clock = clock;
     this.desk = desk;
@@ -56,13 +65,13 @@ final class Misses {
     long now = loop.nanos();
     if (!floods.admits(host, now)) {
       caller.noTicket(query, "this address misses too fast; ask again more slowly");
-      return true;
-    }
-    if (!waiting.hasRoom(host, now)) {
+    } else if (!waiting.hasRoom(host, now)) {
       caller.overloaded(query);
-      return true;
+    } else {
+      return false;
     }
-    return false;
+    searchLists.failed(query, host);
+    return true;
   }
 
   /** As {@link #answer}, for a miss that was not refused. */
@@ -76,6 +85,7 @@ final class Misses {
     CompletableFuture<TicketIssuer.Pending> ticket = desk.issue(query, client, mayHold);
     if (ticket.state() == Future.State.SUCCESS && !ticket.resultNow().spent()) {
       caller.pending(query, ticket.resultNow());
+      searchLists.failed(query, Host.of(client));
       return null;
     }
     return await(ticket, query.copy(), Host.of(client));
@@ -93,28 +103,35 @@ final class Misses {
                 reply.complete(failure(query, failure));
               } else if (pending.spent()) {
                 var _ =
-                    lookAgain(query)
+                    lookAgain(query, client)
                         .exceptionally(cause -> failure(query, cause))
                         .thenAccept(reply::complete);
               } else {
                 reply.complete(write(() -> late.pending(query, pending)));
               }
             });
-    return reply;
+    return reply.thenApply(
+        bytes -> {
+          int rcode = QueryProcessor.rcode(bytes);
+          if (rcode == Rcode.SERVFAIL || rcode == Rcode.REFUSED) {
+            searchLists.failed(query, client);
+          }
+          return bytes;
+        });
   }
 
   private byte[] failure(Query query, Throwable cause) {
     return write(() -> late.failed(query, cause));
   }
 
-  private CompletableFuture<byte[]> lookAgain(Query query) {
+  private CompletableFuture<byte[]> lookAgain(Query query, Host client) {
     return views
         .read()
         .thenApplyAsync(
             view ->
                 write(
                     () -> {
-                      if (!late.respond(query, view, clock.now())) {
+                      if (!late.respond(query, view, clock.now(), () -> client)) {
                         late.failed(query, TicketIssuer.stillMissing());
                       }
                     }),

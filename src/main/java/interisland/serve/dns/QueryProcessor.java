@@ -3,9 +3,12 @@ package interisland.serve.dns;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
+import interisland.ticket.Host;
 import interisland.ticket.TicketIssuer;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
+import interisland.zone.lookup.Uses;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +20,7 @@ final class QueryProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
 
   final Responder responder;
+  private final SearchLists searchLists;
   private final Counters counters;
 
   /** The commonest event is added up here, and handed over once a batch. */
@@ -25,8 +29,14 @@ final class QueryProcessor {
   private Responder.Outcome outcome = Responder.Outcome.ANSWERED;
   private final int[] rcodes = new int[Counters.RCODES];
 
-  QueryProcessor(Responder responder, Counters counters) {
-    this.responder = responder;
+  /** Gives the host of the query that is being answered, if its search list matters. */
+  private @Nullable Supplier<Host> asker;
+
+  QueryProcessor(Uses used, SearchLists searchLists, Counters counters) {
+    this.responder =
+        new Responder(
+            used, query -> asker != null && searchLists.followsFailure(query, asker.get()));
+    this.searchLists = searchLists;
     this.counters = counters;
   }
 
@@ -34,10 +44,21 @@ final class QueryProcessor {
    * Writes the reply to a query, unless it is a miss or costly.
    *
    * @param view null if the fence refused the read
+   * @param host is asked for only by a wildcard's answer or a failure
    * @return whether it wrote one
    */
-  boolean respond(Query query, @Nullable View view, long now) {
-    return write(query, view, now, true);
+  boolean respond(Query query, @Nullable View view, long now, Supplier<Host> host) {
+    asker = host;
+    boolean written = write(query, view, now, true);
+    asker = null;
+    if (written && rcode(responder.bytes()) == Rcode.SERVFAIL) {
+      searchLists.failed(query, host.get());
+    }
+    return written;
+  }
+
+  static int rcode(byte[] reply) {
+    return reply[3] & 0xf;
   }
 
   /** Writes the reply that {@link #respond} found costly with the same arguments. */
@@ -132,7 +153,7 @@ final class QueryProcessor {
 
   /** Counts the last reply as sent. */
   void sent() {
-    rcodes[responder.bytes()[3] & 0xf]++;
+    rcodes[rcode(responder.bytes())]++;
   }
 
   void flushCounts() {

@@ -10,8 +10,8 @@ import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
+import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
-import interisland.zone.lookup.Responder;
 import interisland.zone.lookup.Uses;
 import java.net.InetAddress;
 import java.util.List;
@@ -34,6 +34,7 @@ public final class RequestDispatcher {
   private final Loop loop;
   private final SignedRequests exchange;
   private final Uses used;
+  private final SearchLists searchLists;
   private final Counters counters = new Counters();
   private final QueryProcessor respondent;
 
@@ -52,6 +53,7 @@ public final class RequestDispatcher {
     this.exchange = exchange;
     this.clock = clock;
     this.used = used;
+    this.searchLists = new SearchLists(loop::nanos);
     this.respondent = newRespondent();
     this.misses =
         new Misses(
@@ -62,6 +64,7 @@ public final class RequestDispatcher {
             fence,
             clock,
             loop,
+            searchLists,
             newRespondent());
     this.costly =
         new CostlyLookups(
@@ -69,7 +72,8 @@ public final class RequestDispatcher {
             newRespondent(),
             CostlyLookups.roomIn(HeapBudget.PROCESS.heapBytes()),
             System::nanoTime);
-    this.forwarding = new Forwarding(fence, loop, clock, misses, costly, counters, respondent);
+    this.forwarding =
+        new Forwarding(fence, loop, clock, misses, costly, searchLists, counters, respondent);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // it only counts
@@ -115,7 +119,7 @@ public final class RequestDispatcher {
   }
 
   QueryProcessor newRespondent() {
-    return new QueryProcessor(new Responder(used), counters);
+    return new QueryProcessor(used, searchLists, counters);
   }
 
   private CompletableFuture<byte[]> lookUp(
@@ -145,7 +149,7 @@ public final class RequestDispatcher {
   CompletableFuture<byte[]> respond(
       Query query, InetAddress client, @Nullable View view, QueryProcessor caller) {
     long now = clock.now();
-    if (!caller.respond(query, view, now)) {
+    if (!caller.respond(query, view, now, () -> Host.of(client))) {
       if (caller.wasCostly()) {
         return costly.answer(query, requireNonNull(view), now, client, caller);
       }

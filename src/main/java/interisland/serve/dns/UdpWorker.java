@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,21 @@ final class UdpWorker {
 
   private record Taken(DatagramBatch batch, long nanos) {}
 
+  /** The sender of one datagram of a batch, which few lookups need. */
+  private static final class Sender implements Supplier<Host> {
+    DatagramBatch batch;
+    int slot;
+
+    Sender(DatagramBatch batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public Host get() {
+      return new Host(batch.senderHigh(slot), batch.senderLow(slot));
+    }
+  }
+
   private final RequestDispatcher answerer;
   private final UdpSocket socket;
   private final SharedPort port;
@@ -64,6 +80,7 @@ final class UdpWorker {
   private final Deque<DatagramBatch> spare = new ArrayDeque<>();
 
   private DatagramBatch open = newBatch();
+  private final Sender sender = new Sender(open);
   private long admittedAt = System.nanoTime();
 
   private final Shedding shedding;
@@ -202,11 +219,13 @@ final class UdpWorker {
 
   private void answer(DatagramBatch batch, @Nullable View view, int lookups) {
     long now = answerer.clock.now();
+    sender.batch = batch;
     if (view != null) {
       respondent.responder.warm(view.zones(), queries, lookups);
     }
     for (int i = 0; i < lookups; i++) {
-      if (respondent.respond(queries[i], view, now)) {
+      sender.slot = slots[i];
+      if (respondent.respond(queries[i], view, now, sender)) {
         reply(batch, slots[i]);
       } else if (respondent.wasCostly()) {
         UdpReplies replies = new UdpReplies(socket, batch.envelope(slots[i]));
@@ -216,14 +235,13 @@ final class UdpWorker {
                 .answer(queries[i], requireNonNull(view), now, replies.client(), respondent)
                 .thenCompose(replies::send);
       } else {
-        miss(batch, slots[i], queries[i]);
+        miss(batch, slots[i], queries[i], sender.get());
       }
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the answerer turns failures into replies
-  private void miss(DatagramBatch batch, int slot, Query query) {
-    Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
+  private void miss(DatagramBatch batch, int slot, Query query, Host host) {
     if (answerer.misses.refuses(query, host, respondent)) {
       reply(batch, slot);
       return;

@@ -7,6 +7,7 @@ import interisland.zone.ZoneRules;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Opcode;
@@ -124,6 +125,27 @@ public final class Query {
   /** The name asked for, or the root if the question was unreadable. */
   public Name name() {
     return nameLength == 0 ? Name.ROOT : Name.fromWire(name);
+  }
+
+  /** The name's {@link Name#hash()}. */
+  public long hash() {
+    return hash;
+  }
+
+  /** Tests the hash of each shorter name that is made of this one's first two labels or more. */
+  public boolean anyLeadingName(LongPredicate test) {
+    boolean found = false;
+    for (int end = 0, labels = 0; end < nameLength - 1 && !found; labels++) {
+      byte labelLength = name[end];
+      if (labels >= 2) {
+        name[end] = 0;
+        long leading = Name.hash(name, 0, end + 1);
+        name[end] = labelLength;
+        found = test.test(leading);
+      }
+      end += labelLength + 1;
+    }
+    return found;
   }
 
   public int type() {

@@ -9,6 +9,7 @@ import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer.Status;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.ExtendedErrorCodeOption;
 import org.xbill.DNS.Rcode;
@@ -42,6 +43,7 @@ public final class Responder {
   private static final byte[] TOO_LARGE = text("the answer is larger than a DNS message");
 
   private final Prefetcher prefetcher = new Prefetcher();
+  private final Predicate<Query> followsFailure;
   private final Walk walk;
   private final ResponseWriter out;
   private @Nullable ProofPrefetcher proofPrefetcher;
@@ -54,6 +56,12 @@ public final class Responder {
 
   /** Reports the hash of each name that is found in a partial replica. */
   public Responder(Uses used) {
+    this(used, _ -> false);
+  }
+
+  /** The test is asked of a query that a wildcard would answer, and may make it fail instead. */
+  public Responder(Uses used, Predicate<Query> followsFailure) {
+    this.followsFailure = followsFailure;
     walk = new Walk(used);
     out = new ResponseWriter(walk.questionName());
   }
@@ -136,10 +144,25 @@ public final class Responder {
         fail(query, Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, Overrides.WAITING);
         return Outcome.ERROR;
       }
+      if ((status == Status.OK || status == Status.NODATA)
+          && walk.beganAtWildcard()
+          && followsFailure.test(query)) {
+        failAsSearched(query);
+        return Outcome.ERROR;
+      }
       return quickly && walk.hasCostlyProof() ? Outcome.COSTLY : reply(query, status);
     } finally {
       walk.release();
     }
+  }
+
+  /** Makes the reply to a query that a host's search list may have made from a failed one. */
+  public void failAsSearched(Query query) {
+    fail(
+        query,
+        Rcode.SERVFAIL,
+        ExtendedErrorCodeOption.OTHER,
+        "this name begins with one that has just failed, so a search list may have made it; ask again later");
   }
 
   /** The name that is not held, after a miss. */

@@ -237,6 +237,15 @@ final class Walk {
     return links[count - 1];
   }
 
+  /** Whether a wildcard stands for the name that was asked, or for what DNAMEs made of it. */
+  boolean beganAtWildcard() {
+    int i = 0;
+    while (links[i].redirects && i + 1 < count) {
+      i++;
+    }
+    return links[i].node.isWildcard();
+  }
+
   boolean followedAlias() {
     return count > 1;
   }

@@ -7,6 +7,7 @@ import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.partial.MockSigner;
+import interisland.ticket.Host;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
@@ -65,7 +66,7 @@ class CostlyLookupsTest {
   @ValueSource(strings = {"gone", "text", "alias", "x.wild", "x.cut"})
   void aWorkerLeavesTheProofToAnotherThreadWhichGivesTheSameReply(String label) throws IOException {
     byte[] question = question(label);
-    assertThat(worker.respond(parsed(question), view, 0)).isFalse();
+    assertThat(worker.respond(parsed(question), view, 0, () -> new Host(0, 1))).isFalse();
     assertThat(worker.wasCostly()).isTrue();
 
     Responder plain = new Responder();
@@ -79,7 +80,7 @@ class CostlyLookupsTest {
 
   @Test
   void anAnswerThatNeedsNoProofStaysWithTheWorker() {
-    assertThat(worker.respond(parsed(question("www")), view, 0)).isTrue();
+    assertThat(worker.respond(parsed(question("www")), view, 0, () -> new Host(0, 1))).isTrue();
   }
 
   @Test

@@ -1,0 +1,106 @@
+package interisland.serve.dns;
+
+import static interisland.serve.dns.DnsClient.overTcp;
+import static interisland.serve.dns.DnsClient.overUdp;
+import static interisland.serve.dns.DnsClient.query;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.cluster.state.View;
+import interisland.ticket.Host;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Query;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/** A host appends its search domain to a name that has failed, and a wildcard is there. */
+@Timeout(60)
+class SearchListsTest {
+  private static final Host HOST = new Host(0, 1);
+
+  private long millis = 5;
+  private final SearchLists lists = new SearchLists(() -> millis * 1_000_000);
+
+  @Test
+  void theWildcardFailsForThatNameAlone() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      island.nodes.getFirst().fence.publish(withWildcard(island));
+      InetSocketAddress node = island.nodes.getFirst().address();
+      assertThat(rcode(node, "mail.luna.apps.earth.")).isEqualTo(Rcode.NOERROR);
+
+      for (String searched : List.of("MAIL.luna.apps.earth.", "mail.luna.old.earth.")) {
+        assertThat(rcode(node, "mail.luna.")).isEqualTo(Rcode.SERVFAIL);
+        assertThat(rcode(node, searched)).isEqualTo(Rcode.SERVFAIL);
+        assertThat(overTcp(node, query(searched, Type.AAAA)).getRcode()).isEqualTo(Rcode.SERVFAIL);
+      }
+      for (String other : List.of("shop.apps.earth.", "www.luna.apps.earth.", "mail.luna.earth.")) {
+        assertThat(rcode(node, other)).isEqualTo(Rcode.NOERROR);
+      }
+    }
+  }
+
+  @Test
+  void soItDoesIfTheNodeFallsBehindBetweenTheTwo() throws Exception {
+    try (SocketIsland island = new SocketIsland(3)) {
+      View view = withWildcard(island);
+      InetSocketAddress node = island.nodes.getFirst().address();
+      assertThat(rcode(node, "mail.luna.")).isEqualTo(Rcode.SERVFAIL);
+      island.nodes.subList(1, 3).forEach(peer -> peer.fence.publish(view));
+      island.nodes.subList(1, 3).forEach(peer -> peer.fence.readAtLeast(view.position()).join());
+
+      assertThat(rcode(node, "mail.luna.apps.earth.")).isEqualTo(Rcode.SERVFAIL);
+      assertThat(rcode(node, "shop.apps.earth.")).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  @Test
+  void aFailureCountsForTwoSecondsAndForItsOwnHost() {
+    lists.failed(parsed("mail.luna."), HOST);
+    lists.failed(parsed("shop."), HOST);
+    millis += 2000;
+    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
+    assertThat(lists.followsFailure(parsed("mail.luna.earth."), new Host(0, 2))).isFalse();
+    assertThat(lists.followsFailure(parsed("mail.luna."), HOST)).isFalse();
+    assertThat(lists.followsFailure(parsed("shop.earth."), HOST)).isFalse();
+    millis++;
+    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
+  }
+
+  @Test
+  void itCountsThroughEveryTryOfAHostThatWaitsForADeadServer() {
+    lists.failed(parsed("mail.luna."), HOST);
+    millis += 5000;
+    lists.failed(parsed("mail.luna."), HOST);
+    lists.failed(parsed("mail.luna."), HOST); // for its other type of address
+    millis += 10_100;
+    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
+    millis += 2000;
+    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
+  }
+
+  private static View withWildcard(SocketIsland island) {
+    return island.next(
+        Stream.of(
+                "*.apps.earth. 60 A 10.0.0.99",
+                "old.earth. 60 DNAME apps.earth.",
+                "mail.luna.earth. 60 A 10.0.0.7")
+            .map(RecordText::parse)
+            .toList());
+  }
+
+  private static int rcode(InetSocketAddress node, String name) throws IOException {
+    return overUdp(node, query(name, Type.A)).getRcode();
+  }
+
+  private static Query parsed(String name) {
+    byte[] message = query(name, Type.A);
+    Query query = new Query();
+    query.parse(message, 0, message.length, false);
+    return query;
+  }
+}
