@@ -18,3 +18,8 @@ Sessions that are dialled or proven come first, and go back to the front wheneve
 ## What an independent check then tried
 
 An independent check had 0.5.0 dial this version, this version dial 0.5.0, and an island of three dial one of this version. Updates crossed both ways in about a second or less, also after kills at either end and pauses of the three's leader, and the new frame raised no alarm. It did not repeat a recorded bundle.
+
+## Later: callers that answer no challenge
+
+An agent has no key, so sixteen recordings could still displace it. Its listed address is the only evidence, so callers from each listed address are now a kind of their own.
+Never displacing them was the first idea, but an agent that restarts must be able to push out its own dead calls. Test: `onlyACallFromItsOwnListedAddressDisplacesACallerThatAnswersNoChallenge`.

@@ -1,6 +1,9 @@
 package interisland.dtn.tcp;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dtn.link.Challenge;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions that others have dialled, and how far each is believed. Only the latest of each kind
@@ -23,10 +27,14 @@ final class Callers {
   /**
    * @param party whose bundle a session first brought
    * @param proven whether it has answered its challenge as that party
+   * @param listed the caller's address, if a neighbour has it. An agent answers no challenge, so
+   *     that is all that tells it from a recording
    */
-  private record Kind(String party, boolean proven) {}
-
-  private static final Kind STRANGER = new Kind("", false);
+  private record Kind(String party, boolean proven, @Nullable InetAddress listed) {
+    boolean isStranger() {
+      return party.isEmpty();
+    }
+  }
 
   private final SessionBudget budget;
   private final SecureRandom random = new SecureRandom();
@@ -37,17 +45,19 @@ final class Callers {
     this.budget = budget;
   }
 
-  void add(Session stranger) {
-    place(stranger, STRANGER, MAX_STRANGERS);
+  void add(Session stranger, boolean fromListedAddress) {
+    InetAddress listed = fromListedAddress ? stranger.socket.getInetAddress() : null;
+    place(stranger, new Kind("", false, listed), MAX_STRANGERS);
   }
 
   /** Notes an authentic bundle, and says whether it is a caller's first. */
   boolean heard(Session session, String party) {
-    if (!STRANGER.equals(kinds.get(session))) {
+    Kind kind = kinds.get(session);
+    if (kind == null || !kind.isStranger()) {
       return false;
     }
     session.account.moveTo(budget.callers());
-    place(session, new Kind(party, false), MAX_OF_A_PARTY);
+    place(session, new Kind(party, false, kind.listed), MAX_OF_A_PARTY);
     return true;
   }
 
@@ -62,10 +72,11 @@ final class Callers {
 
   /** Takes an authentic answer, which may be a recording. */
   void answered(Session session, String party, Challenge answer) {
-    if (new Kind(party, false).equals(kinds.get(session))
+    if (doubts(session)
+        && requireNonNull(kinds.get(session)).party.equals(party)
         && challenges.remove(session, new Challenge(answer.number(), false))) {
       session.account.moveTo(budget.neighbours());
-      place(session, new Kind(party, true), MAX_OF_A_PARTY);
+      place(session, new Kind(party, true, null), MAX_OF_A_PARTY);
     }
   }
 

@@ -325,11 +325,13 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   private void called(Session session) {
-    callers.add(session);
+    boolean listed =
+        peers.values().stream()
+            .flatMap(peer -> peer.addresses.stream())
+            .anyMatch(each -> session.socket.getInetAddress().equals(each.socket().getAddress()));
+    callers.add(session, listed);
     // An agent sends no greeting, so its first bundle may be as large as any stranger's.
-    if (peers.values().stream()
-        .flatMap(peer -> peer.addresses.stream())
-        .anyMatch(listed -> session.socket.getInetAddress().equals(listed.socket().getAddress()))) {
+    if (listed) {
       session.account.moveTo(budget.callers());
     }
   }

@@ -6,6 +6,7 @@ import interisland.dns.access.Grant;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.eclipse.jetty.server.Request;
@@ -13,6 +14,8 @@ import org.eclipse.jetty.server.Request;
 /** Who makes a call, and what their address or token allows. The handler's thread owns it. */
 final class Caller {
   private static final String BEARER = "Bearer ";
+  private static final List<String> PROXY_HEADERS =
+      List.of("Forwarded", "X-Forwarded-For", "X-Real-IP", "Via");
 
   private final Request request;
   private final Access access;
@@ -52,9 +55,10 @@ final class Caller {
     return ((InetSocketAddress) socket).getAddress();
   }
 
-  /** Whether the caller has a token, or is on this machine. */
+  /** Whether the caller has a token, or is on this machine and is no proxy for another. */
   boolean isOperator() {
-    return grant.isPresent() || isLocal();
+    return grant.isPresent()
+        || (isLocal() && PROXY_HEADERS.stream().noneMatch(request.getHeaders()::contains));
   }
 
   boolean isLocal() {

@@ -137,6 +137,22 @@ class TcpConvergenceLayerTest {
   }
 
   @Test
+  void onlyACallFromItsOwnListedAddressDisplacesACallerThatAnswersNoChallenge() throws Exception {
+    var _ = dialled(IONS_INIT); // which lists the address
+    End agent = bring(accepted(), bundle(2, 1));
+    for (int i = 0; i < 40; i++) {
+      bring(
+          rig.dialUnlisted().say(HEADER).hear(HEADER).say(IONS_INIT).hear(OUR_INIT), bundle(2, 1));
+    }
+    bring(agent, bundle(2, 2));
+
+    for (int i = 0; i < 16; i++) {
+      bring(accepted(), bundle(2, 1));
+    }
+    agent.isClosed();
+  }
+
+  @Test
   void aChallengeIsAnsweredOnlyByTheEndThatHasDialled() throws Exception {
     List<Challenge> answers = new CopyOnWriteArrayList<>();
     rig.layer.challengeWith(

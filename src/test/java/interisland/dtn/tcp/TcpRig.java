@@ -136,6 +136,12 @@ final class TcpRig implements AutoCloseable {
     return new End(sockets.getLast());
   }
 
+  /** Calls from an address that no neighbour has. */
+  End dialUnlisted() throws IOException {
+    sockets.add(new Socket(HOST, ours.getPort(), InetAddress.getByName("127.0.0.2"), 0));
+    return new End(sockets.getLast());
+  }
+
   Carrier carrier() {
     return CompletableFuture.supplyAsync(() -> layer.carrier(PEER), loop).join();
   }
