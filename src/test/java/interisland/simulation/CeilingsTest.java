@@ -1,13 +1,17 @@
 package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.KnownBug;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Store;
 import interisland.cluster.state.Command;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -41,8 +45,10 @@ import interisland.zone.lookup.Overrides;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +108,89 @@ class CeilingsTest {
       assertThat(update(10_000).refusal()).hasMessageContaining("above its ceiling");
       shown = serial(EARTH);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseClockIsSlowUntilTheResume(boolean slowAtStart) {
+    Name outside = Name.of("outside.earth.");
+    Name added = Name.of("added.earth.");
+    order(
+        new OutsideCommand.Open(
+            new WayOut(outside, PRIMARY.primary(), World.DAY, 60, 100, List.of())));
+    order(new PartialCommand.SetOverride(EARTH, List.of(RecordText.parse("earth. 60 A 10.0.0.1"))));
+    Path backup = backUp();
+    world.skip(World.DAY);
+    restore(backup);
+    add(added, 1);
+    Map<Name, Integer> shown =
+        Stream.of(EARTH, outside, added, Overrides.APEX).collect(toMap(apex -> apex, this::serial));
+
+    earth.machines().forEach(machine -> machine.clockErrorMs = slowAtStart ? -World.HOUR : 0);
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), World.HOUR);
+    world.run(10_000);
+    earth.machines().forEach(machine -> machine.clockErrorMs = 0);
+    world.run(2000);
+    earth.resume();
+    add(added, 1);
+
+    shown.forEach(
+        (apex, serial) -> assertThat(serial(apex) - serial).as("%s", apex).isBetween(1, 1000));
+    world.run(20_000);
+    assertThat(update(20).refusal()).isNull();
+    int last = serial(EARTH);
+    restore(backup);
+    assertThat(serial(EARTH)).isGreaterThan(last);
+  }
+
+  @Test
+  void afterSuchARestoreTheSignerPassesTheTrueCeilingAndAChosenSerialStays() {
+    byte[] signed = CopyCodec.encode(zone(SHOP, 5, SIGNATURE + "AQNR")).next();
+    order(new OwnZoneCommand.Add(SHOP, 1, 0, signed, true, World.DAY, false));
+    Path backup = backUp();
+    world.skip(World.DAY);
+
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of(EARTH, 77), World.HOUR);
+    earth.resume();
+
+    assertThat(serial(EARTH)).isEqualTo(77);
+    assertThat(sign(100_850_000, "AQNR", "AQNS")).hasMessageContaining("with serial 100864");
+  }
+
+  @Test
+  void aResumeIsRefusedIfTheClockHasMovedOnByHalfTheCircle() {
+    Path backup = backUp();
+    world.skip(8 * YEAR);
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), 7 * YEAR);
+
+    assertThatThrownBy(earth::resume).hasMessageContaining("If the clock is wrong, set it");
+  }
+
+  @Test
+  void overridesPassThoseThatALaterLifeBeganAtTheClocksTime() {
+    // An island from before format 6 does not know when it was founded.
+    byte[] key = Keyspace.SERIALS.key(0).toBytes();
+    order(new CeilingCommand.BackingUp());
+    world.run(1000);
+    for (Machine machine : earth.machines()) {
+      Store store = machine.gateway().island().state().store();
+      Map<?, ?> row = Cbor.decode(requireNonNull(store.get(key)), TreeMap.class);
+      assertThat(row.remove("foundedAt")).isNotNull();
+      store.put(key, Cbor.encode(row));
+    }
+    var override =
+        new PartialCommand.SetOverride(EARTH, List.of(RecordText.parse("earth. 60 A 10.0.0.1")));
+    Path without = backUp();
+    order(override);
+    Path with = backUp();
+    world.skip(World.DAY);
+    restore(without);
+    order(override);
+    int shown = serial(Overrides.APEX);
+
+    restore(with);
+
+    assertThat(serial(Overrides.APEX) - shown).isBetween(1, 1000);
   }
 
   @Test

@@ -598,6 +598,23 @@ class EarlierLifeTest {
   }
 
   @Test
+  void soIsOneOfALaterSequenceThatHasGoneRoundTheCircle() {
+    start(Neighbour.WHOLE);
+    add(SHOP, (int) 3_500_000_000L);
+    Path backup = backUp();
+    int shown = 500_000_000;
+    makeRoom(SHOP, shown);
+    assertThat(setSerial(SHOP, shown)).isNull();
+    world.run(40_000);
+    world.site("mars").machines().forEach(Machine::kill);
+    restore(backup);
+
+    hearMars();
+
+    assertThat(serialOf(SHOP) - shown).isGreaterThanOrEqualTo(100_000_000);
+  }
+
+  @Test
   void aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap() {
     start(Neighbour.WHOLE);
     add(SHOP, 1);

@@ -1,6 +1,7 @@
 package interisland.simulation;
 
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.FeedStatus;
 import interisland.zone.Zone;
@@ -123,6 +124,7 @@ final class Resumption {
     } else if (trial.stories.stream().allMatch(story -> story.repeatOrders(site))) {
       state.ordered = true;
       trial.referee.note(leader + " resumes");
+      trial.referee.expect(leader, island.state().propose(new CeilingCommand.PassAgain()), _ -> {});
       trial.referee.expect(leader, island.state().propose(Resume.ALL), _ -> {});
     }
   }

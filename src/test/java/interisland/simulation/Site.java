@@ -15,6 +15,7 @@ import interisland.federation.Federation;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Restoration;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.suffixes.Resume;
 import interisland.ticket.Tickets;
 import java.nio.file.Path;
@@ -99,18 +100,26 @@ public final class Site {
     if (!world.runUntil(() -> leader().filter(Machine::serves).isPresent(), 60_000)) {
       throw new IllegalStateException(name() + " has no leader");
     }
-    world.await(leader().orElseThrow().gateway().island().state().propose(Resume.ALL));
+    var state = leader().orElseThrow().gateway().island().state();
+    world.await(state.propose(new CeilingCommand.PassAgain()));
+    world.await(state.propose(Resume.ALL));
   }
 
   /** Kills and empties every machine, and starts these from a checkpoint, in a new epoch. */
   Restoration.Outcome restoreClosed(
       Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials) {
+    return restoreClosed(checkpoint, onto, leap, serials, 0);
+  }
+
+  /** The same, by a clock that is this slow. */
+  Restoration.Outcome restoreClosed(
+      Path checkpoint, List<Machine> onto, int leap, Map<Name, Integer> serials, long slowMs) {
     for (Machine machine : machines) {
       machine.kill();
       machine.disk = new MemoryDisk();
     }
     world.space.beginCapsAgain(name());
-    long time = Restoration.awaitTime(world::now, world::skip);
+    long time = Restoration.awaitTime(world::now, world::skip) - slowMs;
     voters = onto.stream().map(machine -> machine.member).toList();
     votersAt = 0;
     var restoration = new Restoration(name(), time, voters, leap, serials);

@@ -11,6 +11,7 @@ import interisland.external.resolver.Outside;
 import interisland.external.xfr.Source;
 import interisland.federation.Party;
 import interisland.node.gateway.Island;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.LastUpdates;
@@ -112,6 +113,9 @@ public final class ResumeRoutes implements RouteGroup {
         orders.read(() -> configured.stream().filter(island.feeds()::mayHaveLostHide).toList());
     if (!lost.isEmpty()) {
       var _ = orders.give(new FeedCommand.Hide(lost));
+    }
+    if (orders.read(island.suffixes()::isPaused)) {
+      var _ = orders.give(new CeilingCommand.PassAgain());
     }
     Resume order = new Resume(suffixes, names(call, "except"), call.flag("no_wait"));
     List<Name> resumed = orders.give(order);

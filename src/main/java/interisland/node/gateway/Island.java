@@ -77,6 +77,7 @@ public record Island(
         });
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
+    ceilings.connect(outside::renumber);
     Consumer<Name> boundChanged =
         apex -> {
           feeds.infoChanged(apex);

@@ -80,6 +80,9 @@ final class ApexSerials {
   /** Whether any serial may have stood for other records, so that secondaries get no steps. */
   boolean sentWhole;
 
+  /** Whether the last restore took the zone's serial from the operator or a folder. */
+  boolean chosen;
+
   /** The head to go on from, if a zone with this digest comes back just as it ended here. */
   @Nullable Head formerHead(long epoch, byte[] digest) {
     return returning != null

@@ -44,6 +44,9 @@ public sealed interface CeilingCommand extends Command<Long> {
    */
   record Abandon(long round) implements CeilingCommand {}
 
+  /** A restored island is about to resume. See {@link SlowRestore}. */
+  record PassAgain() implements CeilingCommand {}
+
   /** If the island has no backup: gives every apex a new ceiling, once every member has it. */
   record Renew() implements CeilingCommand {}
 

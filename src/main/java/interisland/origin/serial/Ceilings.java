@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   private final OwnSerials serials;
   private final Headroom headroom;
   private Runnable changed = () -> {};
+  private Consumer<ToIntFunction<Zone>> outsideZones = _ -> {};
 
   public Ceilings(IslandState state, Ledger ledger) {
     this.state = state;
@@ -50,6 +53,11 @@ public final class Ceilings implements StateModule<CeilingCommand> {
   /** The listener hears of each command and each reload. It must not change the state. */
   void onChange(Runnable listener) {
     changed = listener;
+  }
+
+  /** The argument gives each resolver's zone the serial that a function chooses for it. */
+  public void connect(Consumer<ToIntFunction<Zone>> renumberOutsideZones) {
+    outsideZones = renumberOutsideZones;
   }
 
   OwnSerials serials() {
@@ -96,6 +104,7 @@ public final class Ceilings implements StateModule<CeilingCommand> {
       }
       case CeilingCommand.Superseded(long round) -> superseded(island, round);
       case CeilingCommand.Abandon(long round) -> abandon(island, round);
+      case CeilingCommand.PassAgain _ -> SlowRestore.pass(state, serials, island, outsideZones);
       case CeilingCommand.Renew _ -> {
         if (island.backups == Backups.NONE) {
           resetAll(island, Map.of());

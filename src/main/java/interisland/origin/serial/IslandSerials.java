@@ -6,6 +6,7 @@ import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.base.time.AgreedTime;
 import interisland.cluster.state.StateContext;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ final class IslandSerials {
   /** Whether a saved backup may have those ceilings already. */
   boolean maybeSaved;
 
+  /** The {@link #lead} of the copy that the last restore began from, if it went by the ceilings. */
+  @Nullable Long leadOfBackup;
+
   static IslandSerials read(StateContext state) {
     byte[] row = state.store().get(KEY);
     return row == null ? startingAt(state.epoch()) : Cbor.decode(row, IslandSerials.class);
@@ -96,6 +100,15 @@ final class IslandSerials {
   long now(StateContext state) {
     long elapsed = state.elapsed() + shift;
     return Math.clamp(state.time() + lead, elapsed, elapsed + AgreedTime.TOLERANCE_MS);
+  }
+
+  /**
+   * The overrides' first serial. It is the time of the founding in seconds, which every backup
+   * knows, and which passes those of an island that was formed again. It leaps as a new zone's
+   * does.
+   */
+  int firstOverride(StateContext state) {
+    return (int) (Objects.requireNonNullElse(foundedAt, state.time()) / 1000 + unknown.floor());
   }
 
   /** The line of a zone that has been at this serial since the island was founded. */

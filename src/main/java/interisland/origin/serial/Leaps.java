@@ -14,6 +14,7 @@ import interisland.origin.serial.Restored.Reached;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import interisland.zone.lookup.Overrides;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,10 +61,13 @@ public final class Leaps {
         (apex, record) -> {
           Zone zone = unvisited.remove(apex);
           record.inFolder = null;
+          record.chosen = false;
           OptionalInt last = serials.serialAt(apex);
           Line line = zone == null ? record.line : serials.lineOf(zone, record);
           if (zone == null && record.ending != null) {
-            Reached reached = new Reached(last.orElseThrow(), serials.lastEpoch(apex, record));
+            Reached reached =
+                new Reached(
+                    last.orElseThrow(), serials.lastEpoch(apex, record), record.ending.sequence());
             record.restored = new Restored(state.epoch(), reached, null);
           }
           if (line != null && last.isPresent()) {
@@ -79,6 +83,10 @@ public final class Leaps {
     ApexSerials.forEach(store, passing);
     List.copyOf(unvisited.keySet()).forEach(apex -> passing.accept(apex, new ApexSerials()));
     island.unknown = pass(island.unknown, island.unknown.floor(), leap, unbounded, now);
+    if (leap == 0 && island.foundedAt == null) {
+      passLostOverrides(island, now);
+    }
+    island.leadOfBackup = leap == 0 ? island.lead : null;
     island.backups = Backups.TAKEN;
     island.shift = now - state.elapsed();
     island.lead = now - state.time();
@@ -89,6 +97,27 @@ public final class Leaps {
     island.awaitsBackup = false;
     island.write(store);
     return island.now(state);
+  }
+
+  /**
+   * An island that does not know when it was founded begins its overrides at the clock's time. A
+   * life that came from a backup without any may have done so, long after these began.
+   */
+  private void passLostOverrides(IslandSerials island, long now) {
+    Zone zone = Overrides.zone(state.zones().snapshot());
+    if (zone == null) {
+      return;
+    }
+    serials.change(
+        zone.apex(),
+        record -> {
+          Line line = requireNonNull(record.line);
+          long first =
+              line.floor() + Line.distance(line.serial(line.floor()), island.firstOverride(state));
+          if (first > line.floor() && first - line.height(serialOf(zone)) <= Integer.MAX_VALUE) {
+            record.line = Line.through(line.pin(), first - 1, now).withFloor(first);
+          }
+        });
   }
 
   private static Line pass(Line line, long reached, int leap, boolean unbounded, long now) {
@@ -118,6 +147,7 @@ public final class Leaps {
       long target = chosen == null ? line.floor() : height + Line.distance(serial, chosen);
       line = line.withFloor(Line.NO_FLOOR).skippingTo(target, now);
       record.sentWhole |= chosen != null;
+      record.chosen = chosen != null;
       if (zone.whole() && Admission.isSigned(zone)) {
         record.line = line.withFloor(Math.max(target, height + 1));
         record.hold = Hold.AWAITS_SIGNER;
@@ -127,7 +157,9 @@ public final class Leaps {
         record.hold = null;
       }
     }
-    record.restored = new Restored(state.epoch(), new Reached(serial, zone.head().epoch()), next);
+    record.restored =
+        new Restored(
+            state.epoch(), new Reached(serial, zone.head().epoch(), zone.head().sequence()), next);
     record.write(store, zone.apex());
     return next;
   }
@@ -245,8 +277,10 @@ public final class Leaps {
    * Another island holds a serial of this apex, which an earlier epoch made. If the present life
    * has not passed it, the apex goes on well beyond it: at once if {@code mayLeap} and the island
    * can change its serial, and otherwise when it next numbers the zone.
+   *
+   * @param sequence that of the serial, or 0 if the other island does not say
    */
-  public void told(Name apex, long epoch, int told, boolean mayLeap) {
+  public void told(Name apex, long epoch, long sequence, int told, boolean mayLeap) {
     Zone zone = serials.own(apex);
     ApexSerials record = ApexSerials.read(store, apex);
     Restored restored =
@@ -254,7 +288,7 @@ public final class Leaps {
             ? record.restored
             : new Restored(state.epoch(), null, null);
     // After a leap, a serial from long before the backup can look like a newer one (RFC 1982).
-    if (restored.hadReached(epoch, told)) {
+    if (restored.hadReached(epoch, sequence, told)) {
       return;
     }
     Long endedIn = serials.lastEpoch(apex, record);

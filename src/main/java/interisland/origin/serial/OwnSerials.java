@@ -146,7 +146,7 @@ public final class OwnSerials {
     }
     long leap =
         line == null || last.isEmpty()
-            ? IslandSerials.read(state).unknown.floor()
+            ? IslandSerials.read(state).unknown.floor() + new UnseenSerials(store).at(apex)
             : Math.max(0, line.floor() - line.height(last.getAsInt()) - 1);
     if (leap >= Integer.MAX_VALUE) {
       throw new Refusal(
@@ -432,6 +432,7 @@ public final class OwnSerials {
     int serial = serialAt(apex).orElseThrow();
     Line line = lineAt(apex, record);
     if (line == null) {
+      serial += (int) new UnseenSerials(store).at(apex);
       line = island.unknown.above(serial);
     }
     long last =

@@ -10,16 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param first its first serial in the epoch, or null if it had been removed or was added later
  */
 record Restored(long epoch, @Nullable Reached backup, @Nullable Integer first) {
-  /** A serial, and the epoch that made it if that is known. */
-  record Reached(int serial, @Nullable Long epoch) {}
+  /** A serial, with the epoch that made it and its sequence there, if those are known. */
+  record Reached(int serial, @Nullable Long epoch, @Nullable Long sequence) {}
 
   /**
-   * Whether the zone had got this far before its backup was made. A later epoch is past it, however
-   * its serial compares.
+   * Whether the zone had got this far before its backup was made. A later epoch or sequence is past
+   * it, however its serial compares. An earlier sequence proves nothing, as it may be of a fork.
    */
-  boolean hadReached(long madeIn, int serial) {
+  boolean hadReached(long madeIn, long sequence, int serial) {
     return backup != null
-        && (backup.epoch == null || madeIn <= backup.epoch)
+        && (backup.epoch == null
+            || madeIn < backup.epoch
+            || (madeIn == backup.epoch && (backup.sequence == null || sequence <= backup.sequence)))
         && (Serials.isAtLeast(backup.serial, serial) || isFarBelow(serial, backup.serial));
   }
 

@@ -4,7 +4,6 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Overrides;
-import java.util.Objects;
 
 /** Gives the {@link SerialLimit}s of own zones. Make one for each command. */
 public final class SerialLimits {
@@ -35,17 +34,11 @@ public final class SerialLimits {
     return line.height(serial) < line.limit(island.now(state), island.settled);
   }
 
-  /**
-   * The serial for a change of the overrides, or a refusal. The first is the time of the founding
-   * in seconds, which every backup knows, and which passes those of an island that was formed
-   * again, and then leaps as a new zone's does.
-   */
+  /** The serial for a change of the overrides, or a refusal. */
   public int nextOfOverrides() {
     Zone zone = Overrides.zone(state.zones().snapshot());
     if (zone == null) {
-      return (int)
-          (Objects.requireNonNullElse(island.foundedAt, state.time()) / 1000
-              + island.unknown.floor());
+      return island.firstOverride(state);
     }
     int serial = OwnSerials.serialOf(zone);
     of(zone.apex(), serial).admit(serial, serial + 1);

@@ -218,7 +218,7 @@ class RestorationTest {
           byte[] lastShown = Keyspace.SHOWN.key(0).raw(SHOP.wire()).toBytes();
           island.state().store().put(lastShown, Cbor.encode(new LastShown("luna", 1, 0, 1, null)));
           assertThat(serials(island).lastSerial(SHOP)).hasValue(1);
-          new Leaps(island.state(), island.ledger()).told(SHOP, 1, 500_000_000, true);
+          new Leaps(island.state(), island.ledger()).told(SHOP, 1, 0, 500_000_000, true);
           assertThat(serials(island).lastSerial(SHOP)).hasValue(500_000_000);
           assertThat(serials(island).numbering(SHOP).firstSerial(1)).isEqualTo(500_000_001 + LEAP);
         });
@@ -232,7 +232,7 @@ class RestorationTest {
         island -> {
           int first = RestoredZones.serial(zone(EARTH));
           replica.entry(
-              () -> new Leaps(island.state(), island.ledger()).told(EARTH, founded, 1, true));
+              () -> new Leaps(island.state(), island.ledger()).told(EARTH, founded, 0, 1, true));
           assertThat(RestoredZones.serial(zone(EARTH))).isEqualTo(first);
         });
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
@@ -114,6 +115,24 @@ class StandingTest {
 
     assertThat(Serials.of(luna.zone(FARM).soa())).isGreaterThan(500);
     sea.awaitEqual(FARM, luna, earth);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseLastSerialsNoOtherIslandSaw(boolean handedOn) {
+    offer(FARM, mars);
+    add(mars, Archipelago.zone(FARM, 3, 500), false);
+    earth.order(new DirectoryCommand.Remove("mars", false));
+    sea.run(70_000);
+    if (handedOn) {
+      offer(FARM, luna);
+    }
+
+    Island origin = handedOn ? luna : earth;
+    var serials = new OwnSerials(origin.replica.state, origin.ledger);
+    assertThat(serials.numbering(APEX).firstSerial(500)).isGreaterThan(1_000_000);
+    assertThat(serials.numbering(Name.of("other." + origin.name + ".")).firstSerial(500))
+        .isEqualTo(500);
   }
 
   @Test

@@ -10,6 +10,7 @@ import interisland.federation.Deeds;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.serial.UnseenSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.publish.Hiding;
@@ -109,6 +110,12 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     OwnSuffixes suffixes = context.suffixes();
     Tenures tenures = registry.tenures;
     boolean gained = old == null || !deed.continues(old);
+    if (gained) {
+      // Only its papers show that a giver has handed over all that it knew.
+      Deed taken = papers != null && old != null ? old : deed;
+      new UnseenSerials(context.store())
+          .gained(suffix, taken.giver().equals(Deed.NOBODY) ? taken.generation() : 0);
+    }
     if (papers != null) {
       // An island that was formed from an export has had the deed without knowing what it promised.
       boolean unchecked = !gained && tenures.awaitsPapers(suffix);

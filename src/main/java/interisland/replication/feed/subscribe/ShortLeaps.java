@@ -35,7 +35,9 @@ public final class ShortLeaps {
           .forEach(
               zone ->
                   serials.put(
-                      zone.apex(), new Control.ToldSerial(zone.head().epoch(), serial(zone))));
+                      zone.apex(),
+                      new Control.ToldSerial(
+                          zone.head().epoch(), zone.head().sequence(), serial(zone))));
       context.send(
           origin, new Control(origin, 0, new Control.Shown(epoch, serials, end < held.size())));
     }
@@ -56,19 +58,18 @@ public final class ShortLeaps {
       settings.serialsHeard.add(island);
     }
     context.spendOnZones(shown.serials().size());
-    shown
-        .serials()
-        .forEach((apex, told) -> pass(context, registry, apex, told.epoch(), told.serial()));
+    shown.serials().forEach((apex, told) -> pass(context, registry, apex, told));
   }
 
-  private static void pass(Context context, Registry registry, Name apex, long epoch, int told) {
+  private static void pass(Context context, Registry registry, Name apex, Control.ToldSerial told) {
     Zone zone = context.zone(apex);
     boolean holdsSuffix = context.island().equals(registry.topology().owner(apex));
     if (zone == null
         ? holdsSuffix
         : zone.whole() && zone.info().origin().equals(context.island())) {
       boolean mayLeap = !registry.settings.chosenSerials.contains(apex);
-      new Leaps(context.replica(), context.ledger()).told(apex, epoch, told, mayLeap);
+      new Leaps(context.replica(), context.ledger())
+          .told(apex, told.epoch(), told.sequence(), told.serial(), mayLeap);
     }
   }
 

@@ -230,8 +230,8 @@ public record Control(String origin, long session, Body body) {
   public record Shown(long epoch, SortedMap<Name, ToldSerial> serials, boolean more)
       implements Body {}
 
-  /** A serial that is held, and the origin's epoch that made it. */
-  public record ToldSerial(long epoch, int serial) {}
+  /** A serial that is held, and its place in the origin's history. Version 0.6 gives sequence 0. */
+  public record ToldSerial(long epoch, long sequence, int serial) {}
 
   /** From the upstream: it has no such session, or never sent the messages that are awaited. */
   public record Unknown() implements Body {}
@@ -331,6 +331,7 @@ public record Control(String origin, long session, Body body) {
             .forEach(
                 (apex, told) -> table.sized(apex.wire()).varint(told.epoch()).u32(told.serial()));
         table.u8(shown.more() ? 1 : 0);
+        shown.serials().values().forEach(told -> table.varint(told.sequence()));
       }
       case Forgotten asked -> write(table.u8(FORGOTTEN), asked.apexes());
       case Withdrawn hidden -> write(table.u8(WITHDRAWN), hidden.apexes());
@@ -422,9 +423,13 @@ public record Control(String origin, long session, Body body) {
         long epoch = in.varint();
         SortedMap<Name, ToldSerial> serials = new TreeMap<>();
         for (int left = in.count(MAX_POSITIONS); left > 0; left--) {
-          serials.put(Name.fromWire(in.sized()), new ToldSerial(in.varint(), in.u32()));
+          serials.put(Name.fromWire(in.sized()), new ToldSerial(in.varint(), 0, in.u32()));
         }
-        yield new Shown(epoch, serials, in.u8() == 1);
+        boolean more = in.u8() == 1;
+        if (in.remaining() > 0) {
+          serials.replaceAll((_, told) -> new ToldSerial(told.epoch(), number(in), told.serial()));
+        }
+        yield new Shown(epoch, serials, more);
       }
       case FORGOTTEN -> new Forgotten(patterns(in));
       case WITHDRAWN -> new Withdrawn(patterns(in));

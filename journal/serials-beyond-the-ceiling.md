@@ -1,0 +1,54 @@
+# Four serials that the ceilings did not cover
+
+[Ceilings](serial-ceilings.md) need a right clock, a first serial that every backup knows, and an origin that hands its ceiling on. Each case here lacked one of those. All were found by reading, and each has a test that fails without its mend.
+
+## A clock that is slow at the restore
+
+A restore works out the ceilings from its own clock. A day slow, it began 864,000 below an earlier restore's serial (`slow_clock_at_restore_lowers_serial`). This had been filed as a limit, since the backup's age cannot be known. But no serial is shown until `resume`, and the clock is often right by then.
+
+The restore now keeps the backup's own anchor for the ceilings' time. Just before `resume`, `SlowRestore` compares that with the time that the gateways have counted. Ceilings, serials and floors all rise by the difference.
+
+| option | verdict |
+|---|---|
+| Move each zone up to its ceiling | After a `--supersede` before `resume`, it would use up the new room. Rising by the gap keeps whatever room there is. |
+| Act whenever the clock steps during the pause | A brief wrong step would move serials, and nothing could be refused. |
+| Act on any gap over the clocks' tolerance of 30 s | The wait between `restore` and the start is such a gap, so the printed serials would seldom be those served. |
+| Act on a gap of over an hour | A clock that keeps local time is often slow by just that. |
+| **Act at `resume`, on a gap of five minutes** | Chosen. A smaller error stays a limit. |
+
+My first version measured the gap from the ceilings' present time, and ended 195 short. That time already follows a clock by up to 30 s.
+
+A serial that the operator chose stays, and so does a restore with `--leap`. A signed zone waits for its signer again. If the rise would pass half the circle, `resume` is refused, as the restore would have been.
+The cost is that a clock which is fast at `resume` now does the harm of one that is fast at the restore.
+
+## Overrides
+
+An island from before format 6 does not know when it was founded, so its first override takes the clock's time in seconds. Restore a backup with no overrides, set one, and then restore a backup that has some: the serial went back by the seconds between the two first overrides.
+
+| option | verdict |
+|---|---|
+| Invent a founding time | The earlier backups would not know it. |
+| Number overrides from the clock alone | More than one change a second [outruns the clock](bugs/restore_lowers_override_serial.md). |
+| **A restore takes the greater of the ceiling and a first serial of today** | Chosen. The zone gets no room, so the next restore passes it too. |
+
+## A new origin
+
+A removed island hands over nothing. Its successor began at the file's serial, or one past its own replica's, and so counted through serials that the old origin may have given. A secondary that held one of them kept other records under it.
+
+A zone under such a suffix now leaps by a million for each generation of the deed (`UnseenSerials`). An island that passes the suffix on adds that to the ceilings in its papers, and the next holder leaps too.
+
+| option | verdict |
+|---|---|
+| Leap as after a rebuilding | Three leaps of 1,000 million pass half the circle. |
+| Begin at the date in minutes, as a new site does | A file with a date for its serial is above that already, and would not leap. A first serial must also be the same in each command of an upload. |
+| One million, whatever the generation | Two origins in turn would begin one file at one serial. |
+| Leap the zones that an island is formed with, too | A new site's file is already written with its first serial, and would be older than its zone. |
+
+The margin is a guess, as for a new site. An island that holds a later serial still withholds the zone under `older-serial`.
+
+## Half the circle
+
+After a restore from a void backup, a neighbour tells the origin which serials it holds. A serial of 500 million, which had followed 3,500 million round the circle, was taken for an old one, and the zone stayed behind it.
+
+The neighbour now appends each serial's sequence. A later sequence is past the backup, however the serials compare. An earlier one proves nothing, since it may be of a fork, so the serials still decide there, as they do for a neighbour of 0.6.
+Refusing a jump that passes half the circle was weighed and dropped: it is how RFC 1982 lowers a serial. Replicas already followed their origin by sequence.
