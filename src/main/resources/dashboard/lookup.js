@@ -1,7 +1,8 @@
 // The lookup box. After a miss it follows the ticket until the answer comes.
 import { call, duration, element, instant, note, pause, show, text } from "./format.js";
 
-const NO_SUCH_TICKET = "This island has no such ticket. An answered one may be dropped for room after 30 days.";
+const NO_SUCH_TICKET =
+  "This island has no such ticket. An answered one may be dropped for room after 30 days.";
 
 let latest = 0;
 let missionTime = null;
