@@ -77,6 +77,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [restore](restore.md) | restores, and an island that goes back in time |
 | [wrong-clocks](wrong-clocks.md) | two times in the log, so that a clock destroys nothing |
 | [the-switch](the-switch.md) | taking a running island from one program to the next |
+| [unread-folders](unread-folders.md) | what a recovery assumes of a folder that it cannot read, and what it takes from one that it can |
 | [changing-the-rules](changing-the-rules.md) | upgrading node by node when a command's rules change |
 | [one-folder-for-a-member](one-folder-for-a-member.md) | which of a member's folders counts |
 

@@ -8,7 +8,7 @@ Script: `replace_over_damaged_log_is_silent`. It has no id. Found by the indepen
 
 **What changed.** The command says so, as it does of a folder that it cannot read at all. The script asks for no more, and passes.
 
-**Still open.** That is a warning, and no fix of the loss. What lay past the damage is gone as if the folder were lost, which is `void-backup-with-no-folder` and `hide-that-never-left`. We guessed that a refusal would cost every sound backup its room for serials. [That was wrong](replace_over_damaged_log_takes_void_backup.md). It would not bring a `hide` back.
+**Left open then, and [mended since](../unread-folders.md).** That is a warning, and no fix of the loss. What lay past the damage is gone as if the folder were lost, which is `void-backup-with-no-folder` and `hide-that-never-left`. We guessed that a refusal would cost every sound backup its room for serials. [That was wrong](replace_over_damaged_log_takes_void_backup.md). It would not bring a `hide` back.
 
 **Test.** `CeilingsIT.aRestoreSaysThatAFolderWithADamagedLogCountsOnlyInPart` failed without the change.
 

@@ -9,9 +9,13 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.node.gateway.Recollection;
+import interisland.node.gateway.Restoration;
+import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Rewind;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
@@ -156,6 +160,94 @@ class OlderSerialTest {
     assertThat(newest).containsEntry("ceres", 3).containsEntry("tharsis", 3);
   }
 
+  /** Luna holds the zone whole, and Tharsis one name of it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "tharsis"})
+  void aRestoredReplicaWaitsForTheSerialOfItsReplacedFolder(String island) {
+    Path own = backUp(island);
+    Path origins = backUp();
+    setSerial("earth", 5000);
+    order("earth", new FeedCommand.Heartbeat());
+    watch();
+    assertThat(newest).containsEntry(island, 5000);
+
+    List.of("luna", "ceres", "tharsis").forEach(each -> world.space.cutOff(each, true));
+    restore(origins, 100, Map.of(FARM, 120));
+    restoreOverFolder(island, own, 0);
+    world.space.cutOff(island, false);
+    watch();
+    order(island, new FeedCommand.Adopt("earth"));
+    ask(island);
+    watch();
+    assertThat(barred(island)).isTrue();
+
+    setSerial("earth", 5001);
+    assertThat(barred(island)).isFalse();
+    assertThat(newest).containsEntry(island, 5001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "tharsis"})
+  void itIsShownOnceAnOriginThatNeverWentBackHasConfirmedIt(String island) {
+    Path own = backUp(island);
+    setSerial("earth", 5000);
+    order("earth", new FeedCommand.Heartbeat());
+    watch();
+
+    restoreOverFolder(island, own, 0);
+    newest.remove(island);
+    watch();
+
+    assertThat(newest).containsEntry(island, 5000);
+    assertThat(world.site(island).machines().getFirst().alarms().active().toString())
+        .doesNotContain("older-serial");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "tharsis"})
+  void anOrderToServeStaleOverridesTheReplacedFolder(String island) {
+    Path own = backUp(island);
+    setSerial("earth", 5000);
+    order("earth", new FeedCommand.Heartbeat());
+    watch();
+    world.space.cutOff(island, true);
+    restoreOverFolder(island, own, 0);
+
+    order(island, new FeedCommand.ServeStale("earth"));
+    newest.remove(island);
+    watch();
+
+    assertThat(newest).containsEntry(island, 20);
+  }
+
+  @Test
+  void whatARefusedRestoreLeftIsNotToldToAnotherEpoch() {
+    Path own = backUp("luna");
+    setSerial("earth", 5000);
+    world.space.cutOff("luna", true);
+
+    restoreOverFolder("luna", own, 1);
+
+    assertThat(LastShown.read(gateway("luna").island().state().store(), FARM))
+        .extracting(LastShown::serial)
+        .isEqualTo(20);
+  }
+
+  /** The recollection is left to the new epoch, or to one that is so much later. */
+  private void restoreOverFolder(String island, Path backup, int later) {
+    Site site = world.site(island);
+    Machine machine = site.machines().getFirst();
+    machine.kill();
+    Recollection known =
+        requireNonNull(
+            Restoration.salvage(island, machine.disk, CheapCurves.INSTANCE).recollection());
+    var _ = site.restoreClosed(backup, site.machines(), 0, Map.of());
+    assertThat(world.runUntil(machine::serves, 60_000)).isTrue();
+    long heir = machine.gateway().island().state().epoch() + later;
+    world.await(machine.gateway().recall(List.of(known.leftTo(heir))));
+    site.resume();
+  }
+
   private void moveTo(String island) {
     order("earth", new OwnZoneCommand.Remove(FARM));
     Party old = requireNonNull(world.federation().party(island));
@@ -169,7 +261,11 @@ class OlderSerialTest {
   }
 
   private Path backUp() {
-    try (var pinned = world.await(gateway("earth").cluster().pinCheckpoint())) {
+    return backUp("earth");
+  }
+
+  private Path backUp(String island) {
+    try (var pinned = world.await(gateway(island).cluster().pinCheckpoint())) {
       return Operator.copy(pinned.folder());
     }
   }

@@ -184,11 +184,7 @@ public final class Gateway {
                           state.timekeeper().whenSure(readers::join);
                           state.start();
                           island.partials().start();
-                          new CeilingWatch(
-                                  island.ceilings(),
-                                  identity.self().name(),
-                                  new RoundFile(environment.disk())::note)
-                              .start();
+                          new CeilingWatch(island.ceilings(), identity.self().name()).start();
                         }));
   }
 

@@ -90,7 +90,16 @@ public record Island(
             new OwnZones(state, ledger, directory::federation, boundChanged, upstream::follows));
     ownZones.connect(feeds.localPlaces(), feeds::isAwaited);
     state.add(new ZoneAudit(state, feeds::released));
-    state.add(new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
+    SerialGuard guard =
+        state.add(
+            new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
+    feeds.listen(
+        new FeedListener.Adapter() {
+          @Override
+          public void servedStale(String origin, long time) {
+            guard.acceptUnconfirmed(origin);
+          }
+        });
     OrderHistory orders = state.add(new OrderHistory(state, updates.lastChanges()));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,

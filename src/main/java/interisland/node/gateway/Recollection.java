@@ -5,7 +5,9 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.origin.serial.LastShown;
 import interisland.origin.serial.PrimarySerials;
+import interisland.origin.serial.ShownCommand;
 import interisland.origin.suffixes.SuffixCommand;
 import interisland.replication.feed.model.FeedCommand;
 import java.util.ArrayList;
@@ -22,12 +24,22 @@ import org.jspecify.annotations.Nullable;
  * @param left see {@link SuffixCommand.Left}
  * @param followed the serials of the zones that followed a primary
  * @param roster null if the folder may itself have forgotten a site
+ * @param replicas the last version that it showed of each; null if an earlier program wrote this
+ * @param unread whether the folder may have known more, which could not be read
+ * @param heir the epoch that is to hear it; null until a restore names one
  */
 public record Recollection(
     List<ZonePattern> hidden,
     SortedMap<Name, Long> left,
     SortedMap<Name, Integer> followed,
-    @Nullable Roster roster) {
+    @Nullable Roster roster,
+    @Nullable SortedMap<Name, LastShown> replicas,
+    @Nullable Boolean unread,
+    @Nullable Long heir) {
+  /** Stands for whatever could not be read of a folder. */
+  public static final Recollection UNREAD =
+      new Recollection(List.of(), new TreeMap<>(), new TreeMap<>(), null, null, true, null);
+
   private static final int NAMES_A_COMMAND = 500;
   private static final long RETRY_MS = 100;
 
@@ -36,7 +48,22 @@ public record Recollection(
         island.feeds().status().hidden(),
         left(island),
         new PrimarySerials(island.state(), island.ledger()).reached(),
-        island.directory().mayLackSites() ? null : Roster.of(island));
+        island.directory().mayLackSites() ? null : Roster.of(island),
+        LastShown.ofReplicas(island.state()),
+        false,
+        null);
+  }
+
+  static Recollection of(Roster roster) {
+    return new Recollection(List.of(), new TreeMap<>(), new TreeMap<>(), roster, null, false, null);
+  }
+
+  Recollection withRoster(@Nullable Roster other) {
+    return new Recollection(hidden, left, followed, other, replicas, unread, heir);
+  }
+
+  public Recollection leftTo(long epoch) {
+    return new Recollection(hidden, left, followed, roster, replicas, unread, epoch);
   }
 
   static SortedMap<Name, Long> left(Island island) {
@@ -57,7 +84,8 @@ public record Recollection(
 
   private void tellUntil(Island island, CompletableFuture<Boolean> heard) {
     var _ =
-        tellOnce(island)
+        CompletableFuture.completedFuture(island)
+            .thenComposeAsync(this::tellHeir, island.state().loop())
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
@@ -69,10 +97,23 @@ public record Recollection(
                 island.state().loop());
   }
 
+  /** Only on the state loop. A restore that did not take effect has an heir that never comes. */
+  private CompletableFuture<?> tellHeir(Island island) {
+    return heir == null || heir == island.state().epoch()
+        ? tellOnce(island)
+        : CompletableFuture.completedFuture(true);
+  }
+
   private CompletableFuture<?> tellOnce(Island island) {
     List<Command<?>> commands = new ArrayList<>(List.of(new FeedCommand.HideAgain(hidden)));
     inCommands(left).forEach(some -> commands.add(new SuffixCommand.Left(some)));
     inCommands(followed).forEach(some -> commands.add(new UpstreamCommand.HadFollowed(some)));
+    if (replicas != null) {
+      inCommands(replicas).forEach(some -> commands.add(new ShownCommand.HadShown(some)));
+    }
+    if (Boolean.TRUE.equals(unread)) {
+      commands.add(new SuffixCommand.CloseAll());
+    }
     CompletableFuture<?> told = CompletableFuture.completedFuture(true);
     for (Command<?> command : commands) {
       told = told.thenComposeAsync(_ -> island.state().propose(command), island.state().loop());

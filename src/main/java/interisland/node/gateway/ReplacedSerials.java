@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,9 +19,11 @@ import java.util.stream.Stream;
  *
  * @param knownToAll whether every member is restored with these. If not they may only refuse, since
  *     all members must begin with the same state
+ * @param damaged whether a folder could not be read to its end. The operator must then give a leap,
+ *     and so that does not take the place of what is known
  */
-public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
-  public static final ReplacedSerials NONE = new ReplacedSerials(List.of(), false);
+public record ReplacedSerials(List<Folder> folders, boolean knownToAll, boolean damaged) {
+  public static final ReplacedSerials NONE = new ReplacedSerials(List.of(), false, false);
 
   /** The serials of one folder's own zones. */
   public record Folder(Map<Name, Integer> serials, Descent descent) {
@@ -32,18 +33,30 @@ public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
     }
   }
 
-  /** A serial for each zone that its ceiling would not take past the folders. */
-  Map<Name, Integer> pass(List<Zone> zones, Leaps leaps) {
+  /**
+   * A serial for each zone that its ceiling, or the leap, would not take past the folders.
+   *
+   * @param ceilings those that the zones must pass too
+   */
+  Map<Name, Integer> pass(List<Zone> zones, Leaps leaps, Map<Name, Integer> ceilings) {
     Map<Name, Integer> needed = new TreeMap<>();
     for (Zone zone : zones) {
-      furthest(zone, leaps).ifPresent(held -> needed.put(zone.apex(), Leaps.past(held)));
+      Stream<Integer> pastCeiling =
+          Stream.ofNullable(ceilings.get(zone.apex()))
+              .filter(ceiling -> leaps.isBeyondCeiling(zone, ceiling))
+              .map(ceiling -> ceiling + 1);
+      Stream.concat(beyond(zone, leaps).map(Leaps::past), pastCeiling)
+          .max(
+              Comparator.comparingLong(
+                  next -> Integer.toUnsignedLong(next - RestoredZones.serial(zone))))
+          .ifPresent(next -> needed.put(zone.apex(), next));
     }
     if (needed.isEmpty() || knownToAll) {
       return needed;
     }
     throw new Refusal(
         Refusal.Reason.CONFLICT,
-        "the data folder has serials above this backup's ceilings, so clients would see older ones. Restore a later backup, or begin again on the first machine, and add"
+        "the data folder has serials above this backup's ceilings or your leap, so clients would see older ones. Restore a later backup, or begin again on the first machine, and add"
             + needed.entrySet().stream()
                 .map(
                     each ->
@@ -54,15 +67,12 @@ public record ReplacedSerials(List<Folder> folders, boolean knownToAll) {
                 .collect(Collectors.joining()));
   }
 
-  private Optional<Integer> furthest(Zone zone, Leaps leaps) {
+  private Stream<Integer> beyond(Zone zone, Leaps leaps) {
     return folders.stream()
         .flatMap(
             folder ->
                 Stream.ofNullable(folder.serials().get(zone.apex()))
                     .filter(held -> leaps.isLater(zone, held, folder.descent())))
-        .filter(held -> leaps.isBeyondCeiling(zone, held))
-        .max(
-            Comparator.comparingLong(
-                held -> Integer.toUnsignedLong(held - RestoredZones.serial(zone))));
+        .filter(held -> leaps.isBeyondCeiling(zone, held));
   }
 }

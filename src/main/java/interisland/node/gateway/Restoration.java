@@ -79,7 +79,7 @@ public record Restoration(
    * @param skipped the log entries that could not be applied
    * @param logDamaged whether the log may have ended early
    * @param lostHistory the zones whose history could not be read
-   * @param descent null if an earlier program read the folder
+   * @param descent null if the last 0.5 read the folder
    * @param recollection null likewise, until {@link #recollect}
    */
   public record Salvaged(
@@ -99,7 +99,7 @@ public record Restoration(
     return salvage(island, disk, curves, null);
   }
 
-  /** Goes on from what an earlier program made of the log, if that switched to this format. */
+  /** Goes on from what an earlier program made of the log, if that stopped at a switch. */
   public static Salvaged salvage(
       String island, Disk disk, Curves curves, @Nullable Salvaged earlier) {
     if (earlier != null
@@ -129,8 +129,8 @@ public record Restoration(
   }
 
   /**
-   * Adds the recollection to what an earlier program read. It has no roster, as that program never
-   * knew whether it had forgotten a site.
+   * Completes the recollection of what an earlier program read. The roster stays that program's:
+   * the last 0.5 gives none, as it never knew whether it had forgotten a site.
    */
   public static Salvaged recollect(String island, Disk disk, Curves curves, Salvaged held) {
     Checkpoint checkpoint = Checkpoint.read(held.checkpoint());
@@ -139,7 +139,7 @@ public record Restoration(
       Island read = Offline.island(island, store, curves, held.time());
       read.state()
           .restore(held.checkpoint(), held.position(), checkpoint.manifest().mark().voters());
-      Recollection known = Recollection.of(read);
+      Roster roster = held.recollection() == null ? null : held.recollection().roster();
       return new Salvaged(
           held.checkpoint(),
           held.epoch(),
@@ -150,7 +150,7 @@ public record Restoration(
           held.logDamaged(),
           held.lostHistory(),
           held.descent(),
-          new Recollection(known.hidden(), known.left(), known.followed(), null));
+          Recollection.of(read).withRoster(roster));
     } finally {
       Folders.delete(working);
     }

@@ -48,14 +48,15 @@ final class RestoredZones {
     whole(state).stream()
         .filter(zone -> SerialGuard.isNumberedBy(state.island(), zone))
         .forEach(new LastUpdates(state.store())::reassess);
+    Map<Name, Integer> ceilings = replaced.damaged() ? leaps.ceilings() : Map.of();
     long now = leaps.restore(leap);
     List<Zone> byCeiling =
         whole(state).stream()
-            .filter(zone -> leap == 0 && !chosen.containsKey(zone.apex()))
+            .filter(zone -> (leap == 0 || replaced.damaged()) && !chosen.containsKey(zone.apex()))
             .filter(zone -> !made.suffixes().isOutdated(zone.apex()))
             .toList();
     Map<Name, Integer> stated = new HashMap<>(chosen);
-    stated.putAll(replaced.pass(byCeiling, leaps));
+    stated.putAll(replaced.pass(byCeiling, leaps, ceilings));
     List<Renewed> renewed =
         whole(state).stream()
             .map(

@@ -7,7 +7,6 @@ import interisland.node.gateway.Restoration.Salvaged;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * The parties that a data folder knew, and the suffixes that were not its island's. If a restored
@@ -60,8 +59,7 @@ public record Roster(List<String> parties, List<Name> foreign, long heir) {
 
   /** What the island of this epoch is to be told of the {@link #last} roster. */
   public List<Recollection> leftTo(long epoch) {
-    Roster roster = new Roster(parties, foreign, epoch);
-    return List.of(new Recollection(List.of(), new TreeMap<>(), new TreeMap<>(), roster));
+    return List.of(Recollection.of(new Roster(parties, foreign, epoch)));
   }
 
   /** Whether the island has surely forgotten no site. Only on the state loop. */

@@ -6,9 +6,12 @@ import interisland.base.store.SmallFile;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Recollection;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +26,21 @@ public final class RecollectionFile {
 
   private RecollectionFile() {}
 
-  /** Those of an earlier restore stay, since its gateway may never have started. */
-  public static void add(Path folder, List<Recollection> more) {
-    if (!more.isEmpty()) {
-      var all = Stream.concat(read(folder).stream(), more.stream()).distinct();
-      SmallFile.replace(folder.resolve(FILE), Cbor.encode(all.toArray(Recollection[]::new)));
+  /**
+   * Call it before the epoch is founded. Those of an earlier restore pass on to it, since its
+   * gateway may never have started. They also stay as they are, in case this founding does not take
+   * effect.
+   */
+  static void leaveTo(long epoch, Path folder, List<Recollection> more) {
+    List<Recollection> earlier = read(folder);
+    Map<ByteBuffer, Recollection> distinct = new LinkedHashMap<>();
+    Stream<Recollection> passedOn =
+        Stream.concat(earlier.stream(), more.stream()).map(each -> each.leftTo(epoch));
+    Stream.concat(earlier.stream(), passedOn)
+        .forEach(each -> distinct.put(ByteBuffer.wrap(Cbor.encode(each)), each));
+    if (!distinct.isEmpty()) {
+      SmallFile.replace(
+          folder.resolve(FILE), Cbor.encode(distinct.values().toArray(Recollection[]::new)));
     }
   }
 
@@ -44,7 +57,7 @@ public final class RecollectionFile {
           : List.of();
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} cannot be read, so repeat every order since the backup: {}", file, e.toString());
-      return List.of();
+      return List.of(Recollection.UNREAD);
     }
   }
 }

@@ -13,10 +13,10 @@ import interisland.federation.trust.Curves;
 import interisland.node.config.NodeConfig;
 import interisland.node.config.SettingsFile;
 import interisland.node.convert.Launcher;
+import interisland.node.gateway.Recollection;
 import interisland.node.gateway.ReplacedSerials;
 import interisland.node.gateway.Restoration;
-import interisland.node.gateway.RoundFile;
-import interisland.origin.serial.Descent;
+import interisland.node.gateway.Roster;
 import interisland.ticket.Journal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,17 @@ public final class StoppedNode implements AutoCloseable {
    * @param leap how far each serial moves on, in place of passing its ceiling
    */
   public record Choices(
-      @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {}
+      @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {
+    /** For a folder that could not be read to its end. The rest may have raised any ceiling. */
+    public void requireLeap(String known) {
+      if (leap == null) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "what is lost of the data folder may have raised the serials' ceilings, so they cannot be trusted. Give --leap with more than any serial has risen above %s: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown"
+                .formatted(known));
+      }
+    }
+  }
 
   /** A new epoch, and what it changed. */
   public record Renewal(long epoch, Restoration.Outcome outcome) {}
@@ -103,8 +112,7 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   /** Founds this node of a new cluster of its config's members. What it held is set aside. */
-  public Renewal restore(Path backup, Choices choices, ReplacedSerials replaced)
-      throws IOException {
+  public Renewal restore(Path backup, Choices choices, Replaced replaced) throws IOException {
     if (choices.epoch() != null) {
       FoundingNote.requireFirstTime(config, disk, choices.epoch());
     }
@@ -162,21 +170,18 @@ public final class StoppedNode implements AutoCloseable {
     return Checkpoint.read(salvaged.checkpoint()).manifest().mark().term();
   }
 
-  /** Whether the lost part of a damaged log may have raised a ceiling. 0.5 kept no note of that. */
-  public boolean mayLackCeilings(Restoration.Salvaged salvaged) {
-    Descent held = Objects.requireNonNullElse(salvaged.descent(), Descent.UNKNOWN);
-    return salvaged.logDamaged() && !new RoundFile(disk).isReachedBy(held);
-  }
-
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    if (mayLackCeilings(salvaged) && choices.leap() == null) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "the lost part of the log may have raised the serials' ceilings, so they cannot be trusted. Give --leap with more than any serial has risen above those that the preview shows: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown");
+    boolean damaged = salvaged.logDamaged();
+    if (damaged) {
+      choices.requireLeap("the serials that the preview shows");
     }
-    return renew(
-        salvaged.checkpoint(), salvaged.time(), List.of(self()), choices, ReplacedSerials.NONE);
+    Replaced replaced =
+        new Replaced(
+            new ReplacedSerials(List.of(), true, damaged),
+            damaged ? List.of(Recollection.UNREAD) : List.of(),
+            Roster.last(List.of(salvaged), salvaged.epoch(), salvaged.position()));
+    return renew(salvaged.checkpoint(), salvaged.time(), List.of(self()), choices, replaced);
   }
 
   private Member self() {
@@ -184,7 +189,7 @@ public final class StoppedNode implements AutoCloseable {
   }
 
   private Renewal renew(
-      Path checkpoint, long asOf, List<Member> voters, Choices choices, ReplacedSerials replaced) {
+      Path checkpoint, long asOf, List<Member> voters, Choices choices, Replaced replaced) {
     long now =
         Restoration.awaitTime(
             config.clock(),
@@ -215,7 +220,9 @@ public final class StoppedNode implements AutoCloseable {
     long awaitsAllUntil =
         FoundingNote.awaitsAllUntil(
             config, choices.epoch() == null ? OptionalLong.empty() : OptionalLong.of(epoch));
-    Restoration.Outcome outcome = restoration.found(disk, checkpoint, Curves.REAL, replaced);
+    RecollectionFile.leaveTo(later, config.data(), replaced.leftTo(later));
+    Restoration.Outcome outcome =
+        restoration.found(disk, checkpoint, Curves.REAL, replaced.serials());
     Founding.assign(disk, self(), awaitsAllUntil);
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);

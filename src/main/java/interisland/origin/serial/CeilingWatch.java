@@ -7,7 +7,6 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.origin.serial.IslandSerials.Backups;
 import interisland.zone.Zone;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +36,11 @@ public final class CeilingWatch {
   /** Time for the largest backup. */
   private static final int BACKUP_LOOKS = 3600;
 
-  /** Keeps a roll call outside the log, or throws {@link UncheckedIOException}. */
-  public interface Witness {
-    void note(long epoch, long round);
-  }
-
   private record Trouble(String cause, boolean urgent) {}
 
   private final Ceilings ceilings;
   private final IslandState state;
   private final String node;
-  private final Witness seen;
   private byte[] cursor = ApexSerials.TABLE;
 
   /** The trouble that the present pass over the records has found so far. */
@@ -59,8 +52,7 @@ public final class CeilingWatch {
   private long settled = -1;
   private boolean proposing;
 
-  public CeilingWatch(Ceilings ceilings, String node, Witness seen) {
-    this.seen = seen;
+  public CeilingWatch(Ceilings ceilings, String node) {
     this.ceilings = ceilings;
     this.node = node;
     state = ceilings.state();
@@ -82,13 +74,6 @@ public final class CeilingWatch {
   }
 
   private void answer(IslandSerials island) {
-    try {
-      // A restored island's ceilings can also rise with no roll call, on another island's word.
-      seen.note(state.epoch(), island.restoredAt == null ? island.round : Long.MAX_VALUE);
-    } catch (UncheckedIOException _) {
-      // The roll call waits for this gateway, and the next look tries again.
-      return;
-    }
     if (island.present.getOrDefault(node, 0L) < island.round && ceilings.members().contains(node)) {
       propose(new CeilingCommand.Present(node, island.round));
     }

@@ -4,13 +4,17 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.zone.Zone;
+import interisland.zone.lookup.Overrides;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,21 @@ public record LastShown(
         Keyspace.SHOWN.key(0).toBytes(),
         row -> apexes.add(Name.fromWire(row.key(), Keyspace.TABLE_BYTES)));
     return apexes;
+  }
+
+  /** The last version of each replica that an island shows, or has shown. */
+  public static SortedMap<Name, LastShown> ofReplicas(StateContext state) {
+    SortedMap<Name, LastShown> all = new TreeMap<>();
+    apexes(state.store()).forEach(apex -> all.put(apex, read(state.store(), apex)));
+    for (Zone zone : state.zones().snapshot().all()) {
+      LastShown shown = of(zone);
+      if (shown != null) {
+        all.put(zone.apex(), shown);
+      }
+    }
+    all.remove(Overrides.APEX);
+    all.values().removeIf(shown -> shown.origin.equals(state.island()));
+    return all;
   }
 
   /** The island has learnt that it showed this serial later, in a time that it has forgotten. */
@@ -86,6 +105,13 @@ public record LastShown(
 
   void write(Store store, Name apex) {
     store.put(key(apex), Cbor.encode(this));
+  }
+
+  /** Within one history the sequence tells, and otherwise only the serial can. */
+  boolean isAfter(LastShown other) {
+    return (origin.equals(other.origin) && epoch == other.epoch)
+        ? sequence > other.sequence
+        : Serials.isNewer(serial, other.serial);
   }
 
   /** Whether the zone's origin made it after this version, and so has answered for its serial. */

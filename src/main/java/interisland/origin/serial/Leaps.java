@@ -55,7 +55,7 @@ public final class Leaps {
     Map<Name, Zone> unvisited = new LinkedHashMap<>();
     serials.ownZones().forEach(zone -> unvisited.put(zone.apex(), zone));
     IslandSerials island = IslandSerials.read(state);
-    long now = Math.max(state.time() + island.lead, state.elapsed() + island.shift);
+    long now = restoreTime(island);
     boolean unbounded = island.backups == Backups.UNBOUNDED;
     BiConsumer<Name, ApexSerials> passing =
         (apex, record) -> {
@@ -118,6 +118,25 @@ public final class Leaps {
             record.line = Line.through(line.pin(), first - 1, now).withFloor(first);
           }
         });
+  }
+
+  private long restoreTime(IslandSerials island) {
+    return Math.max(state.time() + island.lead, state.elapsed() + island.shift);
+  }
+
+  /** Before {@link #restore}: the ceilings that a serial can pass, of the zones numbered here. */
+  public Map<Name, Integer> ceilings() {
+    long now = restoreTime(IslandSerials.read(state));
+    Map<Name, Integer> ceilings = new LinkedHashMap<>();
+    for (Zone zone : serials.ownZones()) {
+      Line line = serials.lineOf(zone, ApexSerials.read(store, zone.apex()));
+      long ceiling = line.ceiling(now);
+      if (!OwnSerials.isFollowed(zone)
+          && ceiling - line.height(serialOf(zone)) < Integer.MAX_VALUE) {
+        ceilings.put(zone.apex(), line.serial(ceiling));
+      }
+    }
+    return ceilings;
   }
 
   private static Line pass(Line line, long reached, int leap, boolean unbounded, long now) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * their serials. It compares each view with the one before, so add it to the state after every
  * subject that changes zones. The state loop owns it.
  */
-public final class SerialGuard implements StateModule<Rewind> {
+public final class SerialGuard implements StateModule<ShownCommand> {
   /** What must miss until an operator has spoken, whatever its serial. */
   public interface Waits {
     /** Whether an own zone, or that of the overrides, must be barred. */
@@ -138,12 +139,45 @@ public final class SerialGuard implements StateModule<Rewind> {
   }
 
   @Override
-  public Class<Rewind> commands() {
-    return Rewind.class;
+  public Class<ShownCommand> commands() {
+    return ShownCommand.class;
   }
 
   @Override
-  public Object apply(Rewind rewind) {
+  public Object apply(ShownCommand command) {
+    return switch (command) {
+      case Rewind rewind -> rewind(rewind);
+      case ShownCommand.HadShown(var versions) -> hadShown(versions);
+    };
+  }
+
+  /** It comes too late for a zone that is shown again, and an own zone has its ceiling. */
+  private List<Name> hadShown(SortedMap<Name, LastShown> versions) {
+    List<Name> news = new ArrayList<>();
+    versions.forEach(
+        (apex, version) -> {
+          Zone zone = before.get(apex);
+          LastShown known = LastShown.read(replica.store(), apex);
+          if ((zone == null || (isReplica(zone) && LastShown.of(zone) == null))
+              && (known == null || version.isAfter(known))) {
+            version.write(replica.store(), apex);
+            news.add(apex);
+          }
+        });
+    return news;
+  }
+
+  /** The operator has an origin's unconfirmed replicas served, whatever a forgotten life showed. */
+  public void acceptUnconfirmed(String origin) {
+    before.all().stream()
+        .filter(zone -> isReplica(zone) && zone.info().origin().equals(origin))
+        .filter(zone -> zone.info().behind() && zone.soa() != null && !isBarredAsOlder(zone))
+        .map(Zone::apex)
+        .sorted()
+        .forEach(apex -> LastShown.forget(replica.store(), apex));
+  }
+
+  private List<Name> rewind(Rewind rewind) {
     List<Name> freed =
         holds.withheld().stream()
             .filter(apex -> ZonePattern.anyMatches(rewind.zones(), apex))

@@ -442,7 +442,14 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return switch (command) {
       case Resume order -> take(order);
       case SuffixCommand.Left left -> leaveOut(left.generations());
+      case SuffixCommand.CloseAll _ -> closeAll();
     };
+  }
+
+  private List<Name> closeAll() {
+    List<Name> suffixes = state.paused ? all() : List.of();
+    suffixes.forEach(this::closeAndHoldList);
+    return suffixes;
   }
 
   private List<Name> leaveOut(Map<Name, Long> generations) {

@@ -22,6 +22,9 @@ final class NewEpoch {
   static final String RESUME =
       "Its own zones and its replicas miss until you have started it and run: interisland resume";
 
+  private static final String PUBLISH =
+      "What the data folder hid is not known, so no zone leaves until you have repeated each `hide`, and run for each suffix: interisland publish --suffix SUFFIX";
+
   private static final int SHOWN_ZONES = 20;
   private static final long MAX_EPOCH = 1L << 47;
 
@@ -106,7 +109,10 @@ final class NewEpoch {
     return result;
   }
 
-  static String report(NodeConfig config, StoppedNode.Renewal renewal) {
+  /**
+   * @param closed whether a data folder could not be read to its end
+   */
+  static String report(NodeConfig config, StoppedNode.Renewal renewal, boolean closed) {
     List<List<String>> rows = new ArrayList<>();
     for (Restoration.Renewed zone : renewal.outcome().zones()) {
       rows.add(
@@ -130,7 +136,7 @@ final class NewEpoch {
             renewal.epoch(),
             table(List.of("ZONE", "OLD SERIAL", "NEW SERIAL"), rows),
             renewal.outcome().withheld(),
-            RESUME);
+            closed ? RESUME + "\n" + PUBLISH : RESUME);
   }
 
   static String table(List<String> heading, List<List<String>> zones) {

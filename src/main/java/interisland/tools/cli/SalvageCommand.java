@@ -5,8 +5,6 @@ import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
 import interisland.node.convert.Launcher;
 import interisland.node.gateway.Restoration;
-import interisland.node.gateway.Roster;
-import interisland.node.recovery.RecollectionFile;
 import interisland.node.recovery.StoppedNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,9 +72,8 @@ final class SalvageCommand implements Callable<Integer> {
         output.note(
             "The log is damaged. Whatever it held after position %d is lost, though it was acknowledged."
                 .formatted(salvaged.position()));
-      }
-      if (node.mayLackCeilings(salvaged)) {
-        output.note("That part may have raised the serials' ceilings, so a salvage needs --leap.");
+        output.note(
+            "That part may have raised serials and hidden zones. So a salvage needs --leap, and closes every suffix.");
       }
       Optional<String> tickets = node.ticketDamage();
       result.put("tickets_damaged", tickets.isPresent());
@@ -103,10 +100,7 @@ final class SalvageCommand implements Callable<Integer> {
             "Nothing was changed. If the other members cannot come back, give --accept-loss.");
         return Main.FAILED;
       }
-      Optional<Roster> roster =
-          Roster.last(List.of(salvaged), salvaged.epoch(), salvaged.position());
       StoppedNode.Renewal renewal = node.carryOn(salvaged, choices);
-      roster.ifPresent(last -> RecollectionFile.add(config.data(), last.leftTo(renewal.epoch())));
       result.putAll(NewEpoch.result(config, renewal));
       output.result(
           result,
@@ -117,7 +111,10 @@ final class SalvageCommand implements Callable<Integer> {
               %s
               %s is its only member: start it. Start each of the others only with an empty data
               folder, and run `interisland member add` for it."""
-                  .formatted(risk, NewEpoch.report(config, renewal), config.node()));
+                  .formatted(
+                      risk,
+                      NewEpoch.report(config, renewal, salvaged.logDamaged()),
+                      config.node()));
       return 0;
     }
   }

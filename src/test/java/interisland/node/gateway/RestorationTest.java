@@ -458,13 +458,51 @@ class RestorationTest {
   }
 
   @Test
-  void allThatASalvageReadReachesALaterProgram() {
+  void theLeapOverADamagedFolderPassesTheCeilingAndTheSerialsThatCouldBeRead() {
+    Path backup = form(ZONE, 0, List.of());
+    int pastCeiling = serialOverDamage(backup, 1000, true);
+    assertThat(pastCeiling).isGreaterThan(7 + LEAP);
+    assertThat(serialOverDamage(backup, 5 * LEAP, true)).isEqualTo(7 + 5 * LEAP);
+    assertThat(serialOverDamage(backup, 5 * LEAP, true, DATED)).isGreaterThan(DATE);
+    assertThat(serialOverDamage(backup, 5 * LEAP, false)).isEqualTo(7 + 5 * LEAP);
+    assertThatThrownBy(() -> serialOverDamage(backup, 1000, false))
+        .as("the other machines would not know of the damage")
+        .hasMessageContaining("--serial earth.=" + pastCeiling);
+  }
+
+  private int serialOverDamage(Path backup, int leap, boolean knownToAll, Folder... replaced) {
+    try (RocksDisk disk = newDisk()) {
+      return new Restoration("earth", epoch + 1000, VOTERS, leap, Map.of())
+          .found(
+              disk, backup, Curves.REAL, new ReplacedSerials(List.of(replaced), knownToAll, true))
+          .zones()
+          .getFirst()
+          .after();
+    }
+  }
+
+  @Test
+  void whatAnEarlierVersionRecollectedIsRead() {
+    record Earlier(List<ZonePattern> hidden, Map<Name, Long> left, Map<Name, Integer> followed) {}
+    byte[] stored = Cbor.encode(new Earlier(List.of(ZonePattern.ALL), Map.of(), Map.of(EARTH, 5)));
+
+    Recollection read = Cbor.decode(stored, Recollection.class);
+
+    assertThat(read.hidden()).containsExactly(ZonePattern.ALL);
+    assertThat(read.heir()).as("any epoch hears it").isNull();
+  }
+
+  @Test
+  void allThatASalvageReadSurvivesItsEncoding() {
     var known =
         new Recollection(
             List.of(ZonePattern.of("*.crew.earth.")),
             new TreeMap<>(Map.of(Name.of("moved.earth."), 3L)),
             new TreeMap<>(Map.of(EARTH, -7)),
-            new Roster(List.of("earth", "mars"), List.of(Name.of("mars.")), 0));
+            new Roster(List.of("earth", "mars"), List.of(Name.of("mars.")), 0),
+            new TreeMap<>(Map.of(MARS, new LastShown("mars", 1, 2, 3, null))),
+            false,
+            5L);
     var descent = new Descent(new TreeMap<>(Map.of(5L, 1L, 1_800_000_000_000L, 2L)));
     var read =
         new Restoration.Salvaged(
@@ -494,7 +532,8 @@ class RestorationTest {
     epoch += 1000;
     try (RocksDisk disk = newDisk()) {
       return new Restoration("earth", epoch, VOTERS, 0, Map.of())
-          .found(disk, backup, Curves.REAL, new ReplacedSerials(List.of(replaced), knownToAll))
+          .found(
+              disk, backup, Curves.REAL, new ReplacedSerials(List.of(replaced), knownToAll, false))
           .checkpoint();
     }
   }

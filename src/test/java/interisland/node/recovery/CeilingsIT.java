@@ -13,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The operator's steps around a serial's ceiling, on real processes. */
@@ -163,70 +162,6 @@ class CeilingsIT {
       assertThat(lab.command("primary", "add", "farm.earth.", primary).err())
           .contains("stays this island's own zone");
       assertThat(lab.command("primary", "list").ok()).doesNotContain("farm.earth.");
-    }
-  }
-
-  @Test
-  void aRestoreSaysThatAFolderWithADamagedLogCountsOnlyInPart() throws Exception {
-    try (Drill drill = Drill.alone("replaced-damaged-log", 1)) {
-      Path backup = drill.file("earth.backup");
-      drill.lab().command("backup", backup).ok();
-      drill.kill("earth-1");
-      Files.delete(drill.data("earth-1").resolve("log/CURRENT"));
-
-      assertThat(Shell.interisland("restore", backup, drill.config("earth-1"), "--replace").err())
-          .contains("log is damaged");
-    }
-  }
-
-  @Test
-  void aSalvageNeedsALeapIfTheLostPartOfTheLogRaisedACeiling() throws Exception {
-    try (Drill drill = Drill.alone("salvaged-jump", 1)) {
-      Path data = drill.data("earth-1");
-      Path config = drill.config("earth-1");
-      drill.lab().command("zone", "add", farm(drill, 1)).ok();
-      drill.kill("earth-1");
-      Folders.copy(data, drill.file("before"));
-      drill.lab().restart("earth-1");
-      drill.lab().command("zone", "load", farm(drill, DATE)).ok();
-      drill.kill("earth-1");
-      // The log loses the jump, which no checkpoint has.
-      for (String part : List.of("log", "checkpoints")) {
-        Folders.delete(data.resolve(part));
-        Folders.copy(drill.file("before").resolve(part), data.resolve(part));
-      }
-      Files.delete(data.resolve("log/CURRENT"));
-
-      assertThat(Shell.interisland("salvage", config, "--accept-loss").err())
-          .contains("cannot be trusted");
-      Shell.interisland(
-              "salvage",
-              config,
-              "--accept-loss",
-              "--leap",
-              1000,
-              "--serial=farm.earth.=" + (DATE + 1))
-          .ok();
-    }
-  }
-
-  @Test
-  void soItDoesAtARestoredIslandWhoseSerialsMayLeapUnasked() throws Exception {
-    try (Drill drill = Drill.alone("salvaged-after-restore", 1)) {
-      Path backup = drill.file("earth.backup");
-      Path config = drill.config("earth-1");
-      drill.lab().command("backup", backup).ok();
-      drill.kill("earth-1");
-      Shell.interisland("restore", backup, config, "--replace").ok();
-      assertThat(Shell.interisland("salvage", config).err()).contains("has never run");
-      drill.lab().restart("earth-1");
-      drill.lab().resume("earth");
-      drill.kill("earth-1");
-      assertThat(Shell.interisland("salvage", config).err()).doesNotContain("has never run");
-      Files.delete(drill.data("earth-1").resolve("log/CURRENT"));
-
-      assertThat(Shell.interisland("salvage", config, "--accept-loss").err())
-          .contains("cannot be trusted");
     }
   }
 

@@ -180,13 +180,13 @@ class FoundingIT {
   }
 
   @Test
-  void aSalvageOfADamagedLogThatRaisedNoCeilingNeedsNoLeap() throws Exception {
+  void aSalvageOfADamagedLogNeedsALeapThoughNoCeilingIsKnownToHaveRisen() throws Exception {
+    Folders.delete(data(1).resolve("log-twin"));
     Files.delete(data(1).resolve("log/CURRENT"));
 
-    var salvage = Shell.interisland("salvage", config(1), "--accept-loss");
-
-    salvage.ok();
-    assertThat(salvage.err()).contains("log is damaged");
+    assertThat(Shell.interisland("salvage", config(1), "--accept-loss").err())
+        .contains("log is damaged", "Give --leap");
+    Shell.interisland("salvage", config(1), "--accept-loss", "--leap=1").ok();
   }
 
   @Test

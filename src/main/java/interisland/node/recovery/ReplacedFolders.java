@@ -1,0 +1,110 @@
+package interisland.node.recovery;
+
+import interisland.node.config.NodeConfig;
+import interisland.node.convert.LastRelease;
+import interisland.node.gateway.Recollection;
+import interisland.node.gateway.ReplacedSerials;
+import interisland.node.gateway.Restoration.Salvaged;
+import interisland.node.gateway.Roster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the data folders that a restore is about to replace, as far as they can be read. */
+public final class ReplacedFolders {
+  private final BackupFile.Label backup;
+  private final @Nullable Long epoch;
+  private final Consumer<String> notes;
+  private final List<Salvaged> folders = new ArrayList<>();
+  private boolean damaged;
+  private boolean unread;
+
+  /**
+   * @param epoch the new one, if another machine chose it
+   * @param notes hears what the operator should know
+   */
+  public ReplacedFolders(BackupFile.Label backup, @Nullable Long epoch, Consumer<String> notes) {
+    this.backup = backup;
+    this.epoch = epoch;
+    this.notes = notes;
+  }
+
+  /** It passes over a folder that is empty, or that this very restore has made already. */
+  public void read(NodeConfig config) {
+    try (StoppedNode node = new StoppedNode(config)) {
+      if (!node.holdsState() || (epoch != null && node.wasFoundedIn(epoch))) {
+        return;
+      }
+    }
+    if (LastRelease.owns(config.data())) {
+      // A backup from after the switch is later than all that such a folder knew.
+      unread |= backup.isFromBeforeSwitch();
+      notes.accept("A folder of 0.4 is not read, so repeat every order since the backup");
+      return;
+    }
+    notes.accept("Reading the serials in " + config.data());
+    try {
+      Salvaged earlier = StoppedNode.replayEarlierFormat(config);
+      try (StoppedNode node = new StoppedNode(config)) {
+        Salvaged held = node.salvage(earlier);
+        folders.add(earlier == null ? held : recollected(node, held));
+        if (held.logDamaged()) {
+          damaged = true;
+          notes.accept(
+              "The folder's log is damaged, so it counts only up to position %d. Use the newest backup, and repeat every order since it"
+                  .formatted(held.position()));
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      damaged = true;
+      notes.accept("The folder cannot be read: " + e.getMessage());
+    }
+  }
+
+  /** The folder's serials count even if the rest cannot be read. */
+  private Salvaged recollected(StoppedNode node, Salvaged held) {
+    try {
+      return node.recollect(held);
+    } catch (RuntimeException e) {
+      unread = true;
+      notes.accept(
+          "Only the folder's own serials can be read, so repeat every order since the backup: "
+              + e.getMessage());
+      return held;
+    }
+  }
+
+  /** Whether a folder may have had later serials than could be read. */
+  public boolean anyDamaged() {
+    return damaged;
+  }
+
+  /** Whether a folder may have hidden more than could be read. */
+  public boolean anyUnread() {
+    return damaged || unread;
+  }
+
+  /**
+   * What the restore takes from them.
+   *
+   * @param knownToAll whether every member is restored with these folders
+   */
+  public Replaced taken(boolean knownToAll) {
+    List<Recollection> known = new ArrayList<>();
+    for (Salvaged folder : folders) {
+      if (folder.recollection() != null) {
+        known.add(folder.recollection());
+      }
+    }
+    if (anyUnread()) {
+      known.add(Recollection.UNREAD);
+    }
+    return new Replaced(
+        new ReplacedSerials(
+            folders.stream().map(ReplacedSerials.Folder::of).toList(), knownToAll, damaged),
+        known,
+        Roster.last(folders, backup.epoch(), backup.position()));
+  }
+}
