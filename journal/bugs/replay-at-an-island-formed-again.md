@@ -19,9 +19,18 @@ At first all of that sender's unnamed frames were refused, the newer too.
 
 **Cost.** An island that writes to another before that one is formed needs one more round trip for its first contact. [Its later tickets do not](first_ticket_of_older_island_is_late.md).
 
-**What remains.** If the island is also formed under a clock that is set back to before the messages were written, it still reads them (`replay-at-an-island-formed-in-the-past`, in `ReplayTest`).
+**What remained.** If the island is also formed under a clock that is set back to before the messages were written, it still read them.
 Nothing on its disk or in the frames then differs from its first life.
 A sender's fast clock does the same, if it dated the messages later than the moment at which the island is formed again. That is from reading, and has no test of its own.
+
+## The odd epoch
+
+The second option in the table was dropped because members must begin alike, and only the first may be given `--new`. But every member is given the first one's epoch. So `form --new` now chooses an odd epoch, and any other founding an even one. An island that is founded in an odd epoch refuses such frames, as a restored one does, whatever the clocks say.
+
+Only the founding reads that bit, and stores the result. Reading it in the streams would have needed no row, but half of all existing epochs are odd, and those islands would have begun to pay a round trip.
+The cost is a round trip at the first contact with an island that was formed with `--new`, as one in a container is. A plain `form` from a copy of the site's folder still equals a first founding, and is [a limit](../../docs/reference/limits.md).
+
+`ReplayTest.norDoesItIfItsClockWasSetBackPastItsFirstLife` was expected to fail, and passes.
 
 ## What an independent check then tried
 

@@ -60,7 +60,9 @@ public final class Founder {
    */
   public static long form(NodeConfig config, OptionalLong epoch, int leap, boolean saidNew) {
     long awaitsAllUntil = FoundingNote.awaitsAllUntil(config, epoch);
-    Genesis genesis = genesis(config, epoch.orElseGet(config.clock()::now), leap);
+    Genesis genesis =
+        genesis(
+            config, epoch.orElseGet(() -> Genesis.epochAt(config.clock().now(), saidNew)), leap);
     try (RocksDisk disk = disk(config)) {
       List<String> noted = FoundingNote.read(config);
       // The settings are written last, so a founding without them was interrupted.
@@ -96,7 +98,7 @@ public final class Founder {
    * @param elsewhere a node of each island that has none here, if its zones are to be seeded
    */
   public static void lab(List<NodeConfig> gateways, List<NodeConfig> elsewhere, boolean seeded) {
-    long epoch = gateways.getFirst().clock().now();
+    long epoch = Genesis.epochAt(gateways.getFirst().clock().now(), false);
     Map<String, List<NodeConfig>> nodes =
         gateways.stream()
             .collect(

@@ -3,7 +3,6 @@ package interisland.simulation;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
@@ -22,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All that Mars has sent since it was founded reaches a later life of Earth once more. */
 class ReplayTest {
@@ -100,12 +101,24 @@ class ReplayTest {
     assertThat(fragmentsRead()).isPositive();
   }
 
-  @Test
-  @KnownBug("replay-at-an-island-formed-in-the-past")
-  void norDoesItIfItsClockWasSetBackPastItsFirstLife() {
-    formAgain(0, gateway("earth").island().state().epoch() - 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesItIfItsClockWasSetBackPastItsFirstLife(int earlierMs) {
+    formAgain(0, Genesis.epochAt(gateway("earth").island().state().epoch() - earlierMs, true));
     replay();
-    assertThat(fragmentsRead()).as("replay-at-an-island-formed-in-the-past").isZero();
+    assertThat(fragmentsRead()).isZero();
+  }
+
+  @Test
+  void twoIslandsThatAreSaidToBeNewHearEachOther() {
+    world.space.cutOff("luna", true);
+    cutOffMars();
+    formAgain("mars", 0, Genesis.epochAt(world.now(), true));
+    formAgain("earth", 0, Genesis.epochAt(world.now(), true));
+    world.space.cutOff("mars", false);
+    world.run(120_000);
+
+    assertThat(gateway("mars").fence().latest().zones().get(MEDICAL)).isNotNull();
   }
 
   @Test
@@ -149,19 +162,23 @@ class ReplayTest {
   }
 
   private void formAgain(int leap) {
-    formAgain(leap, world.now());
+    formAgain(leap, Genesis.epochAt(world.now(), false));
   }
 
   private void formAgain(int leap, long epoch) {
     cutOffMars();
-    Site site = world.site("earth");
-    Machine earth = first(world, "earth");
-    earth.kill();
-    earth.disk = new MemoryDisk();
+    formAgain("earth", leap, epoch);
+  }
+
+  private void formAgain(String island, int leap, long epoch) {
+    Site site = world.site(island);
+    Machine machine = first(world, island);
+    machine.kill();
+    machine.disk = new MemoryDisk();
     Genesis old = site.genesis(world.federation());
     site.found(
         new Genesis(
-            "earth",
+            island,
             epoch,
             old.voters(),
             old.federation(),
@@ -173,7 +190,7 @@ class ReplayTest {
             List.of(),
             leap),
         List.of());
-    earth.start();
+    machine.start();
   }
 
   private Gateway gateway(String island) {

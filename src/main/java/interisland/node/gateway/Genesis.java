@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an island starts from. Every founding node needs an equal one.
  *
- * @param epoch the mission time of the founding
+ * @param epoch see {@link #epochAt}
  * @param replicate the remote zones to be pushed here whole
  * @param secret the root of the ticket IDs
  * @param orders an operator's first commands
@@ -79,6 +79,18 @@ public record Genesis(
         ticketsPerAddress,
         List.of(),
         0);
+  }
+
+  /**
+   * The epoch of a founding at this mission time. It is odd if only the operator's word says that
+   * the island is new, so that every member learns that from the epoch.
+   */
+  public static long epochAt(long time, boolean mayHaveRun) {
+    return isOdd(time) == mayHaveRun ? time : time - 1;
+  }
+
+  private static boolean isOdd(long epoch) {
+    return (epoch & 1) != 0;
   }
 
   /** A zone that the island is the origin of, with its file's base if that names one. */
@@ -130,8 +142,11 @@ public record Genesis(
           } else {
             seed(made.feeds(), seededWith);
           }
-          if (leap != 0) {
+          if (leap != 0 || isOdd(epoch)) {
+            // No clock can tell the recorded bundles of an earlier life from new ones.
             made.transport().restored();
+          }
+          if (leap != 0) {
             made.feeds().restored();
             made.feeds().rebuilt(leap);
             made.tickets().restored();

@@ -74,6 +74,17 @@ class FoundingIT {
   }
 
   @Test
+  void theEpochTellsTheOtherMembersThatTheIslandWasOnlySaidToBeNew() throws Exception {
+    assertThat(epoch % 2).isZero();
+    Folders.delete(data(1));
+    Files.delete(config(1).resolveSibling("earth-1.epoch"));
+
+    var formed = Shell.interisland("form", config(1), "--new", "--json").json();
+
+    assertThat(formed.path("epoch").asLong() % 2).isOne();
+  }
+
+  @Test
   void anIslandThatLostItsFolderIsNotFormedAsANewOne() throws Exception {
     Folders.delete(data(1));
     assertThat(Shell.interisland("form", config(1)).err()).contains("founded before", "--rebuilt");
