@@ -6,13 +6,22 @@ from releases_rig import release
 
 if "RELEASED" not in os.environ:
     os.environ["RELEASED"] = release("185f5fcb")
+    os.environ["BETWEEN"] = release("8884921d") + "/bin/interisland"
 from known_rig import *
 import fleet_rig
 import known_rig
 
+BETWEEN = os.environ["BETWEEN"]
+
 
 def use(old):
     fleet_rig.II = known_rig.II = os.environ["RELEASED"] + "/bin/interisland" if old else II
+
+
+def take_to_0_6(name):
+    stop(name)
+    NODES[name] = bg(f"{BETWEEN} node {name}/{name}-1.toml", f"{name}.log")
+    assert wait(lambda: get(name, "/v1/status")["version"] == "0.6.0", 90)
 
 
 def upgrade(name):

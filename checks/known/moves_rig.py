@@ -7,8 +7,11 @@ from releases_rig import release
 
 if "RELEASED" not in os.environ:
     os.environ["RELEASED"] = release("185f5fcb")
+    os.environ["BETWEEN"] = release("8884921d") + "/bin/interisland"
 from fleet_rig import *
 import fleet_rig
+
+BETWEEN = os.environ["BETWEEN"]
 
 
 def use(old):

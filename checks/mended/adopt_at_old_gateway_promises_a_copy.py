@@ -9,6 +9,7 @@ Cause: AdoptCommand knows such a gateway by the missing `listed`, but describeLo
 from mixed_fleet_rig import *
 
 AT_OLD.add("hq")
+AT_BETWEEN.add("ship")
 federation({"hq": ({"hq.": ""}, "")})
 add_site("ship", more="--suffix ship.fleet.")
 do("hq", "subscribe '*.fleet.'")

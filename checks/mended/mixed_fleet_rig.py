@@ -1,4 +1,4 @@
-"""fleet_rig, in which each island runs 0.5.0 or this checkout. With --old, all run 0.5.0 for good."""
+"""fleet_rig, in which each island runs 0.5.0, 0.6.0 or this checkout. With --old, all run 0.5.0 for good."""
 import os
 import sys
 
@@ -6,11 +6,13 @@ from releases_rig import release
 
 if "RELEASED" not in os.environ:
     os.environ["RELEASED"] = release("185f5fcb")
+    os.environ["BETWEEN"] = release("8884921d") + "/bin/interisland"
 import fleet_rig
 from fleet_rig import *
 
 NEW, OLD = II, os.environ["RELEASED"] + "/bin/interisland"
-AT_OLD, BEGAN = set(), time.monotonic()
+BETWEEN = os.environ["BETWEEN"]
+AT_OLD, AT_BETWEEN, BEGAN = set(), set(), time.monotonic()
 
 
 def say(*words):
@@ -18,14 +20,16 @@ def say(*words):
 
 
 def program(name):
-    return OLD if name in AT_OLD or "--old" in sys.argv else NEW
+    if name in AT_OLD or "--old" in sys.argv:
+        return OLD
+    return BETWEEN if name in AT_BETWEEN else NEW
 
 
 def run(*names):
     for name in names:
         NODES[name] = bg(f"{program(name)} node {name}/{name}-1.toml --form", f"{name}.log")
     for name in names:
-        version = "0.5" if program(name) == OLD else "0.7"
+        version = {OLD: "0.5", BETWEEN: "0.6", NEW: "0.7"}[program(name)]
         assert wait(
             lambda: get(name, "/v1/status")["version"] >= version
             and "14" not in look(name, "up.invalid.").codes,
@@ -51,6 +55,7 @@ fleet_rig.run, fleet_rig.attempt = run, attempt
 def upgrade(name):
     stop(name)
     AT_OLD.discard(name)
+    AT_BETWEEN.discard(name)
     run(name)
 
 

@@ -1,9 +1,9 @@
-"""Input: A hub holds depot.earth. for Ceres. Three more islands lie behind it, and never subscribed: Mars, Vesta, which runs 0.5.0, and
+"""Input: A hub holds depot.earth. for Ceres. Three more islands lie behind it, and never subscribed: Mars, Vesta, which runs 0.6.0, and
 Pallas, which is switched off. The zone moves to Luna, and is updated there. Four hours pass, on a lab's clock.
 Fault: Earth still keeps the tail, and Luna the first copy and all later history, for Vesta and Pallas. `dismiss` is the probe: it is refused where nothing is kept.
 Right: Nothing is kept for good for an island that is in reach and never held the zone (docs/design/feeds.md, "An origin asks each of these islands once an hour").
 Promises: M5; bounded history.
-Cause: 13cf17c0 counts every island behind the hub, and 0.5.0 ignores the question Keeping.
+Cause: 13cf17c0 counts every island behind the hub, and 0.5.0, which Vesta first ran here, ignored the question Keeping.
 With --control, Vesta runs this version. With --hide, the zone is hidden and published again in place of the move.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 from moves_rig import *
@@ -32,7 +32,7 @@ def run_all(*names):
         must(f"sed -i '1i lab_clock = \"{D}/clock\"' {name}/{name}-1.toml")
     use(False)
     run(*(name for name in names if name != "vesta"))
-    use(not CONTROL)
+    fleet_rig.II = II if CONTROL else BETWEEN
     run("vesta")
     use(False)
 

@@ -1,7 +1,7 @@
 """Input: A shore of three gateways has two sites. The ship has no listed address, as behind a NAT, and is idle. The depot's link then fails
 in one direction for about 35 s: it hears none of the shore's gateways, and is still heard. No gateway has any fault. The shore saves an update.
 Fault: The shore passes its lead on, to no avail. The new leader has no address for the ship, whose link is sound, so the update
-waits for 35 to 77 s. A ship at 0.5.0 (`--old-ship`) waited 94 to 276 s.
+waits for 35 to 77 s. A ship at 0.5.0 waited 94 to 276 s.
 Right: The ship has the update within seconds. With a shore at 0.5.0 (`--released`) it takes under a second.
 Promises: Y16, F11, B14.
 Cause: The depot's probes try each gateway in turn, so `OwnFault.heardByFollower` passes the lead, though the leader hears the depot too.
@@ -19,8 +19,7 @@ import rig
 from link_rig import *
 
 SHORE, SHIP, DEPOT = ["127.43.1.1", "127.43.1.2", "127.43.1.3"], "127.43.9.1", "127.43.8.1"
-RELEASED, OLD_SHIP = "--released" in sys.argv, "--old-ship" in sys.argv
-PATIENCE = 300 if OLD_SHIP else 150
+RELEASED, PATIENCE = "--released" in sys.argv, 150
 
 
 def use(earlier):
@@ -31,14 +30,13 @@ shore = Party("shore", 1, SHORE, {"depot": [DEPOT]}, "--replicate depot.")
 ship = Party("ship", 9, [SHIP], {"shore": SHORE}, "--replicate shore.")
 depot = Party("depot", 8, [DEPOT], {"shore": SHORE})
 ship.form = lambda: None
-use(RELEASED or OLD_SHIP)
+use(RELEASED)
 federate(
     [shore, ship, depot],
     contact("shore", "ship", 0.3, 512_000) + contact("shore", "depot", 0.3, 512_000),
     start=False,
 )
 Party.form(ship)
-use(RELEASED)
 for ip in SHORE:
     shore.start(ip)
 depot.start(DEPOT)
@@ -58,7 +56,6 @@ config.write_text(
         config.read_text(),
     )
 )
-use(RELEASED or OLD_SHIP)
 ship.start(SHIP)
 assert wait(ship.is_up, 60), "the ship does not start"
 assert (

@@ -7,13 +7,14 @@ Right: runbooks.md, "Restore": "A followed zone is neither shown nor taken over 
 Promises: G13, A3, B12.
 Cause: Restoration.salvage returns the last 0.5's result as it is, whose `recollection` is null, and RestoreCommand passes over that in silence.
 (By reading, moved suffixes are forgotten too, and a folder of 0.4 is not read at all.)
-With --control, Earth runs the new package from the start. Run as root from the root of a checkout, with BIND. Exits 1 while the fault is there."""
+Mars goes to 0.6.0 before the restore. With --control, Earth runs the new package from the start. Run as root from the root of a checkout, with BIND. Exits 1 while the fault is there."""
 import os
 
 from releases_rig import release
 
 if "OLD_RELEASE" not in os.environ:
     os.environ["OLD_RELEASE"] = release("185f5fcb")
+    os.environ["BETWEEN"] = release("8884921d") + "/bin/interisland"
 import fleet_rig
 from known_rig import *
 
@@ -47,6 +48,11 @@ server.kill()
 server.wait()
 sh(f"rm {ZONE}file.jnl")
 bind(PRIMARY, {ZONE: zone_file(ZONE, "www A 192.0.2.2", 5)})
+if not CONTROL:
+    stop("mars")
+    fleet_rig.II = os.environ["BETWEEN"]
+    run("mars")
+    assert wait(lambda: get("mars", "/v1/status")["version"] == "0.6.0", 90)
 fleet_rig.II = II
 assert restore("earth", "earth.backup", keep_folder=True)
 print(do("earth", "resume --all"))

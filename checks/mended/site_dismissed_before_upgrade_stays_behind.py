@@ -8,6 +8,7 @@ Cause: only EndedSessions.dismiss queues the notice, and 0.5 left no row for the
 from mixed_fleet_rig import *
 
 AT_OLD.add("hq")
+AT_BETWEEN.add("ship")
 federation({"hq": ({"hq.": "www A 192.0.2.1"}, "")})
 add_site("ship", more="--suffix ship.fleet. --replicate hq.")
 do("hq", "subscribe ship.fleet.")
@@ -24,6 +25,7 @@ do("hq", "dismiss ship")
 if not CONTROL:
     upgrade("hq")
 update("hq", "hq.", "new.hq. 60 IN A 192.0.2.2")
+AT_BETWEEN.clear()
 run("ship")
 update("ship", "ship.fleet.", "back.ship.fleet. 60 IN A 192.0.2.3")
 assert wait(lambda: look("hq", "back.ship.fleet.").values, 60), "the ship was not heard"

@@ -1,9 +1,9 @@
-"""Input: Earth and Mars run 0.5.0 over a link of 100 kbit/s. Mars holds 500 names, and preloads 6,000 more. While their replies are on the way,
+"""Input: Earth runs 0.6.0 and Mars 0.5.0, over a link of 100 kbit/s. Mars holds 500 names, and preloads 6,000 more. While their replies are on the way,
 Mars is stopped and started with the new package.
 Fault: Sound late replies are taken for another branch and thrown away. Thousands of names are requested a second time, and by reading every zone
 of that origin is put in doubt and sent afresh.
 Right: Each name is requested once.
-Promises: T5, B18; "Links to islands and relays of 0.5 go on working" (docs/guide/deployment.md).
+Promises: T5, B18.
 Cause: Data of 0.5.0 has no ReplyTrail, so leadsTo knows only the very last reply. It refuses a late reply that follows an earlier one, even one
 that states no hash.
 With --control Mars is started with 0.5.0 again.
@@ -16,6 +16,7 @@ from releases_rig import release
 
 if "RELEASED" not in os.environ:
     os.environ["RELEASED"] = release("185f5fcb")
+    os.environ["BETWEEN"] = release("8884921d") + "/bin/interisland"
 from rig import *
 import lab as L
 
@@ -46,6 +47,13 @@ with L.lab_up(D, islands, [L.contact("earth", "mars", 0.5, bits_per_s=100_000)])
             Authorization="Bearer " + lab.endpoints["token"],
         )
         assert status == 200, reply
+
+    lab.run("kill", "earth-1")
+    released, L.PRODUCT = L.PRODUCT, os.environ["BETWEEN"]
+    lab.run("start", "earth-1")
+    L.PRODUCT = released
+    earth = lab.nodes("earth")[0]
+    assert wait(lambda: L.http(earth["http"] + "/v1/status")[1]["version"] == "0.6.0", 90)
 
     preload(NAMES[:500])
     time.sleep(10)

@@ -10,6 +10,7 @@ from mixed_fleet_rig import *
 
 if not CONTROL:
     AT_OLD.add("hq")
+    AT_BETWEEN.update(("keeper", "ship"))
 federation({"hq": ({"hq.": "", "fleet.": ""}, "--suffix hq. --suffix fleet.")})
 add_site("keeper", more="--suffix keeper.fleet.")
 do("hq", "backup hq.backup")

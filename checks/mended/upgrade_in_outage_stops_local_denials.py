@@ -4,7 +4,7 @@ Fault: A name that the local zone lacks got NXDOMAIN before the upgrade, and get
 Right: Its names miss only "until the link has brought news" of the sites (docs/guide/fleet.md), which it had.
 Promises: B15, A6. The fix of new_local_zone_denies_unknown_site caused it.
 Cause: UnknownCuts.mayHide wants `*.fleet.` among the answered names. 0.5.0 only watched that pattern, and nothing converts that.
-With --control, the link fails only after the upgrade. Headquarters stays at 0.5.0 in both.
+With --control, the link fails only after the upgrade. Headquarters goes only to 0.6.0 in both.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 from cuts_rig import *
 
@@ -21,6 +21,7 @@ assert (
 )
 if not CONTROL:
     cut("ship")
+take_to_0_6("hq")
 upgrade("ship")
 if CONTROL:
     settled("ship", "other.fleet.", seconds=30)
