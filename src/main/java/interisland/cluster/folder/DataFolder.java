@@ -195,7 +195,12 @@ public final class DataFolder {
 
   /** A new folder, which lasts until the next start at most. Any thread may call. */
   public Path newScratch(String purpose) {
-    return Folders.create(scratch.resolve(purpose + "-" + scratchNames.incrementAndGet()));
+    Path folder;
+    do {
+      // In a salvage, an earlier program may have left its result under the same name.
+      folder = scratch.resolve(purpose + "-" + scratchNames.incrementAndGet());
+    } while (Files.exists(folder));
+    return Folders.create(folder);
   }
 
   /** Deletes a scratch folder in the background, or else leaves it to the next start. */
