@@ -5,9 +5,13 @@ import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.log.LogStore;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,21 +88,45 @@ class TwoSwitchesIT {
     assertThat(drill.format("earth-3")).as(name).isEqualTo(format);
   }
 
-  /** Leaves the gateway stopped, with only a checkpoint of 0.5, and returns its last serial. */
+  /**
+   * Leaves the gateway stopped, as a member would be that saved the whole log and wrote no
+   * checkpoint after 0.5. Returns the last serial.
+   */
   private static long switchTwiceFromOneCheckpoint(Drill drill) throws Exception {
-    Path checkpoints = drill.data(EARTH).resolve("checkpoints");
+    Path lagging = drill.file("lagging");
     drill.kill("tharsis-1");
     change(drill, 5);
     drill.kill(EARTH);
-    Folders.copy(checkpoints, drill.file("of-5"));
+    Folders.copy(drill.data(EARTH), lagging);
+
     install(drill, Release.FORMAT_6.launcher(), 6, List.of(EARTH));
     change(drill, 6);
+    drill.kill(EARTH);
+    appendNewEntries(drill.data(EARTH), lagging);
+
     install(drill, Shell.LAUNCHER, NEWEST_FORMAT, List.of(EARTH));
     long serial = change(drill, 7);
     drill.kill(EARTH);
-    Folders.delete(checkpoints);
-    Folders.copy(drill.file("of-5"), checkpoints);
+    appendNewEntries(drill.data(EARTH), lagging);
+
+    Folders.delete(drill.data(EARTH));
+    Files.move(lagging, drill.data(EARTH));
     return serial;
+  }
+
+  private static void appendNewEntries(Path from, Path to) {
+    try (RocksDisk source = new RocksDisk(from);
+        RocksDisk target = new RocksDisk(to);
+        LogStore ahead = new DataFolder(source).open().log();
+        LogStore behind = new DataFolder(target).open().log()) {
+      ahead.scanFrom(
+          behind.lastAtOpening() + 1,
+          entry -> {
+            behind.append(entry);
+            return true;
+          });
+      behind.sync();
+    }
   }
 
   private static long change(Drill drill, int format) throws IOException {
