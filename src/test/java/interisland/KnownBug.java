@@ -29,17 +29,19 @@ public @interface KnownBug {
     public void interceptTestMethod(
         Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
         throws Throwable {
-      String id = call.getExecutable().getAnnotation(KnownBug.class).value();
+      KnownBug bug = call.getExecutable().getAnnotation(KnownBug.class);
+      String id =
+          bug != null ? bug.value() : call.getExecutable().getAnnotation(KnownLimit.class).value();
+      String page = bug != null ? "README.md" : "docs/reference/limits.md";
       try {
         test.proceed();
       } catch (AssertionError failure) {
         if (!String.valueOf(failure.getMessage()).contains("[" + id + "]")) {
           throw failure;
         }
-        Assumptions.abort("the known bug " + id + " is still there: " + failure.getMessage());
+        Assumptions.abort(id + " is still there, as " + page + " says: " + failure.getMessage());
       }
-      throw new AssertionError(
-          id + " no longer shows: remove @KnownBug, and its line in the README");
+      throw new AssertionError(id + " no longer shows: remove its mark, and its line in " + page);
     }
   }
 }

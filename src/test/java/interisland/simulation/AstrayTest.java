@@ -2,7 +2,7 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.base.health.Alarms;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
@@ -555,7 +555,7 @@ class AstrayTest {
   }
 
   @Test
-  @KnownBug("right-member-removed")
+  @KnownLimit("right-member-removed")
   void removingTheRightOneOfTwoShowsNoWrongRecordOfACheckpoint() {
     assertThat(shownOnceTheRightOneIsRemoved(true))
         .as("right-member-removed")

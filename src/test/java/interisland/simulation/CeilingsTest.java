@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
@@ -559,7 +559,7 @@ class CeilingsTest {
   }
 
   @Test
-  @KnownBug("void-backup-with-no-folder")
+  @KnownLimit("void-backup-with-no-folder")
   void aVoidBackupShowsNoOlderSerialThoughTheFoldersAreLost() {
     Path backup = backUp();
     var _ = supersede(new Jump(EARTH, 2_027_010_500));
@@ -571,7 +571,7 @@ class CeilingsTest {
   }
 
   @Test
-  @KnownBug("forgotten-primary-that-jumped")
+  @KnownLimit("forgotten-primary-that-jumped")
   void aForgottenPrimaryThatLaterJumpedLeavesNoOlderSerial() {
     add(SHOP, 5);
     Path backup = backUp();
@@ -585,7 +585,7 @@ class CeilingsTest {
   }
 
   @Test
-  @KnownBug("KW30")
+  @KnownLimit("KW30")
   void twoJumpsLeaveASerialThatIsNewerThanTheFirst() {
     var _ = jump(EARTH, 2_027_010_500);
     var _ = jump(EARTH, -2_000_000_000);
@@ -594,7 +594,7 @@ class CeilingsTest {
   }
 
   @Test
-  @KnownBug("KW16")
+  @KnownLimit("KW16")
   void aPrimaryThatWentBackTooShowsNoOlderSerialThoughTheFoldersAreLost() {
     follow(zone(SHOP, 5));
     Path backup = backUp();

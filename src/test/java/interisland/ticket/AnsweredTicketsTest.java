@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -321,7 +322,7 @@ class AnsweredTicketsTest {
 
   /** A snapshot of memory brings no new leader. See docs/reference/limits.md. */
   @Test
-  @KnownBug("rollback-overtakes-a-reader")
+  @KnownLimit("rollback-overtakes-a-reader")
   void soIsOneThatTheNewAnswersHaveOvertaken(@TempDir Path folder) {
     answer(1);
     Runnable rollBack = mars.replica.copyMemory(folder);
@@ -552,7 +553,7 @@ class AnsweredTicketsTest {
   }
 
   @Test
-  @KnownBug("second-reader-at-first-readers-place")
+  @KnownLimit("second-reader-at-first-readers-place")
   void soItIsIfItsOldPlaceIsWhereTheFirstReaderIsNow() {
     restore(2);
     answer(3);

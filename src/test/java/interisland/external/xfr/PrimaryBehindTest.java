@@ -4,7 +4,7 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.OwnZoneCommand;
@@ -64,7 +64,7 @@ class PrimaryBehindTest {
   }
 
   @Test
-  @KnownBug("KW32")
+  @KnownLimit("KW32")
   void aRewindToOtherRecordsGivesASecondaryAReasonToAsk() {
     rig.serve("earth.", 10, "www.earth. 60 IN A 10.0.0.1");
     rig.replica.entry(rig.upstream::compareWhole);

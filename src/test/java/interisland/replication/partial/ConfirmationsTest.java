@@ -3,7 +3,7 @@ package interisland.replication.partial;
 import static interisland.ticket.Island.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.replication.partial.wire.ReplySection;
@@ -320,7 +320,7 @@ class ConfirmationsTest {
   }
 
   @Test
-  @KnownBug("repeated_confirm_gets_earlier_denial")
+  @KnownLimit("repeated_confirm_gets_earlier_denial")
   void aRepeatDuringTheSecondRequestGetsNoEarlierDenial() {
     earth.create("earth.");
     mars.copy(earth, "earth.");
