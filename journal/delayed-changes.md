@@ -37,9 +37,11 @@ An upload's own earlier batches would have counted against it, so it notes where
 
 A change could also outlive its client's close in a gateway's queue. The permit that is asked before each proposal now looks at the socket, and an order asks it before its first command.
 
+An interrupted upload on a thin link never stalls: the kernel goes on sending its buffer, and the close comes last. `interrupted_upload_trickles_in` showed its first batch applied. Counting the whole wait would keep every slow upload out of a busy zone. So the command's TLS sockets now drop what is unsent when they close.
+
 ## What is left
 
-- A change that trickles in with no stall of 2 s looks like a slow upload. Counting the whole wait would keep every slow upload out of a busy zone.
+- A change that trickles out of a tunnel's own buffer, with no stall of 2 s, looks like a slow upload.
 - A client may give up after the last look, while its change is on its way into the log.
 - An update by UDP from another address has the bytes of a timely one from a slow clock.
 

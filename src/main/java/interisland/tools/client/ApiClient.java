@@ -140,7 +140,7 @@ public final class ApiClient {
       trust.init(store);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
-      SSLSocketFactory sockets = context.getSocketFactory();
+      SSLSocketFactory sockets = new AbortingSockets(context.getSocketFactory());
       Certificate first = store.getCertificate("trusted0");
       return new ApiClient(
           servers,
@@ -385,8 +385,12 @@ public final class ApiClient {
 
   private HttpURLConnection open(URI url, Duration patience) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
-    if (tls != null && connection instanceof HttpsURLConnection secure) {
-      tls.accept(secure);
+    if (connection instanceof HttpsURLConnection secure) {
+      if (tls == null) {
+        secure.setSSLSocketFactory(AbortingSockets.USUAL);
+      } else {
+        tls.accept(secure);
+      }
     }
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_MS);
