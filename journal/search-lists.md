@@ -44,9 +44,9 @@ No reply to the miss stops glibc, but the gateway sees both queries. So it remem
 | A table of 65,536 words in each gateway, and nothing replicated | glibc asks every server at each step. A flood only overwrites entries, and the second query comes within milliseconds. |
 | Any SERVFAIL counts, and a miss that is refused | glibc goes on after all of them. |
 | 2 s, and not the 10 s first planned | Behind one cache, any host's miss of `www.example.com` stops `www.example.com.proxy.tharsis`. |
-| 12 s if the failure repeats after a gap | With its first server dead, glibc waits 1 to 5 s before each try, and tries each name two or three times. So 2 s would let the last try through. |
+| Longer by the time for which the failure has repeated, and one more wait | With its first server dead, glibc waits 1 to 5 s before each try of each name, so 2 s would let the last try through. A fixed 12 s held for the default options, but real glibc with `timeout:3 attempts:4` got the wildcard. |
 | A refused wildcard does not prolong its own refusal | A program that retried each second would never get its answer. |
 
 A gateway that is behind passes lookups to a peer, whose answer does not say whether it is a wildcard's. It then fails any answer to such a name.
 
-It cannot help a host that tries its search list first, as with `ndots:5`: nothing has failed yet. Tests: `SearchListsTest`.
+It cannot help a host that tries its search list first, as with `ndots:5`: nothing has failed yet. With a dead first server and `timeout:2 attempts:1`, glibc still gets the wildcard: one failure does not show that the host is slow. Tests: `SearchListsTest`.

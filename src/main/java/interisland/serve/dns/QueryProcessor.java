@@ -29,7 +29,7 @@ final class QueryProcessor {
   private Responder.Outcome outcome = Responder.Outcome.ANSWERED;
   private final int[] rcodes = new int[Counters.RCODES];
 
-  /** Gives the host of the query that is being answered, if its search list matters. */
+  /** Gives the host of the last query that {@link #respond} took. */
   private @Nullable Supplier<Host> asker;
 
   QueryProcessor(Uses used, SearchLists searchLists, Counters counters) {
@@ -48,9 +48,10 @@ final class QueryProcessor {
    * @return whether it wrote one
    */
   boolean respond(Query query, @Nullable View view, long now, Supplier<Host> host) {
-    asker = host;
+    if (!host.equals(asker)) {
+      asker = host; // a UDP worker always gives the same, and so skips the collector's barrier
+    }
     boolean written = write(query, view, now, true);
-    asker = null;
     if (written && rcode(responder.bytes()) == Rcode.SERVFAIL) {
       searchLists.failed(query, host.get());
     }

@@ -15,18 +15,17 @@ final class SearchLists {
   private static final int USUAL_MS = 2000;
 
   /**
-   * A host whose first server is dead waits up to 5 s before each try, so its failure repeats after
-   * such a gap. It then takes as long over each try of the longer name.
+   * A host whose first server is dead waits up to 5 s before each of up to five tries. It then
+   * takes as long over the longer name, so a failure counts for longer if it has been repeating.
    */
-  private static final int LEAST_GAP_MS = 500;
+  private static final int LONGEST_WAIT_MS = 5000;
 
-  private static final int LONGEST_GAP_MS = 6000;
-  private static final int SLOW_MS = 12_000;
+  private static final int LONGEST_SPAN_MS = 4 * LONGEST_WAIT_MS;
 
-  /** An entry has the top of its hash, then this bit, and then the time in its low half. */
-  private static final long SLOW = 1L << 32;
+  /** An entry has 24 bits of its hash, 8 for how long the failure has repeated, and its time. */
+  private static final long TAG = -1L << 40;
 
-  private static final long TAG = -1L << 33;
+  private static final int SPAN_UNIT_MS = 100;
 
   private final AtomicLongArray entries = new AtomicLongArray(SLOTS);
   private final LongSupplier nanos;
@@ -41,8 +40,10 @@ final class SearchLists {
     int now = millis();
     long last = entries.getOpaque(slot(hash));
     long gap = ageOf(last, hash, now);
-    boolean slow = gap <= LONGEST_GAP_MS && (gap >= LEAST_GAP_MS || (last & SLOW) != 0);
-    entries.set(slot(hash), (hash & TAG) | (slow ? SLOW : 0) | Integer.toUnsignedLong(now));
+    long span =
+        gap > LONGEST_WAIT_MS + USUAL_MS ? 0 : Math.min(spanOf(last) + gap, LONGEST_SPAN_MS);
+    entries.set(
+        slot(hash), (hash & TAG) | ((span / SPAN_UNIT_MS) << 32) | Integer.toUnsignedLong(now));
   }
 
   /** Whether the name begins with one of two labels or more that has just failed for this host. */
@@ -52,8 +53,13 @@ final class SearchLists {
         name -> {
           long hash = host.hash(name);
           long entry = entries.get(slot(hash));
-          return ageOf(entry, hash, now) <= ((entry & SLOW) == 0 ? USUAL_MS : SLOW_MS);
+          long span = spanOf(entry);
+          return ageOf(entry, hash, now) <= USUAL_MS + span + Math.min(span, LONGEST_WAIT_MS);
         });
+  }
+
+  private static long spanOf(long entry) {
+    return (entry >>> 32 & 0xff) * SPAN_UNIT_MS;
   }
 
   /** Another thread may have noted a time just after ours. */

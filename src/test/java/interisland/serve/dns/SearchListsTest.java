@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
@@ -71,15 +73,17 @@ class SearchListsTest {
     assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
   }
 
-  @Test
-  void itCountsThroughEveryTryOfAHostThatWaitsForADeadServer() {
-    lists.failed(parsed("mail.luna."), HOST);
-    millis += 5000;
-    lists.failed(parsed("mail.luna."), HOST);
-    lists.failed(parsed("mail.luna."), HOST); // for its other type of address
-    millis += 10_100;
+  @ParameterizedTest
+  @CsvSource({"5, 2", "1, 3", "3, 4", "5, 5"})
+  void itCountsThroughEveryTryOfAHostThatWaitsForADeadServer(int timeoutS, int attempts) {
+    for (int i = 0; i < attempts; i++) {
+      millis += timeoutS * 1010L;
+      lists.failed(parsed("mail.luna."), HOST);
+      lists.failed(parsed("mail.luna."), HOST); // for its other type of address
+    }
+    millis += 1010L * attempts * timeoutS;
     assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
-    millis += 2000;
+    millis += 5000;
     assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
   }
 
