@@ -1,6 +1,6 @@
 # An alias stays stale if its probe fails
 
-**Open.** Script: `checks/known/failing_probe_keeps_alias_stale.py`. It has no id. Found by the independent check of [the mend for echoed aliases](resolver_confirms_gateways_own_answer.md), which caused it.
+**[Mended in 0.7](../echoed-names.md).** Script: `failing_probe_keeps_alias_stale`. It has no id. Found by the independent check of [the mend for echoed aliases](resolver_confirms_gateways_own_answer.md), which caused it.
 
 **How it shows.** A resolver forwarded a held alias to the gateway, and was then mended. The alias's own servers give SERVFAIL for `_interisland.` below it. It stays marked stale until the leader changes.
 

@@ -65,6 +65,9 @@ final class Fetcher {
    */
   private record Streak(long since, long successes) {}
 
+  /** A finding, and whether the resolver got it from a gateway. */
+  private record Probed(Inquiry.Finding finding, boolean echoed) {}
+
   private final LookQueues queues;
   private final LackingTypes lacking;
   private final EchoWatch echoes;
@@ -128,7 +131,14 @@ final class Fetcher {
             name -> schedule(name, replica.clock().now()));
     echoes =
         new EchoWatch(
-            replica.loop(), name -> inquiry(name, queues.window(Queue.FAILING)).ask(Type.CNAME));
+            replica,
+            1000L * way.minTtlS(),
+            (name, window) -> inquiry(name, window).ask(Type.CNAME),
+            name -> {
+              var _ =
+                  markEchoed(name, true)
+                      .thenRunAsync(() -> refreshBy(name, replica.clock().now()), replica.loop());
+            });
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
@@ -305,21 +315,24 @@ final class Fetcher {
         .run(
             earlier.parts,
             lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
+        .thenComposeAsync(finding -> probe(name, finding, window), replica.loop())
         .handleAsync(
-            (finding, failure) -> {
+            (probed, failure) -> {
               Entry now = zone.entry(name);
               if (closed || now == null) {
                 return CompletableFuture.completedFuture(Agenda.Next.NEVER);
               }
-              boolean extra = failure == null && finding.hasExpiredPart() && isExtra(failures);
+              boolean extra =
+                  failure == null && probed.finding.hasExpiredPart() && isExtra(failures);
               Look look =
                   new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              if (look.held != null && isEcho(name, look.held, finding)) {
+              if (look.held != null && probed.echoed) {
                 return look.outdate();
               }
+              Inquiry.Finding finding = probed.finding;
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
                 case CONTRADICTION -> look.outdate();
@@ -339,12 +352,34 @@ final class Fetcher {
         .whenComplete((_, _) -> confirmed.complete(false));
   }
 
-  /** Whether the resolver gets a held name from a gateway. An alias that has changed is news. */
-  private boolean isEcho(Name name, Verdict held, Inquiry.Finding finding) {
+  /**
+   * Finds whether the resolver gets a held name from a gateway, and stores that. An alias that has
+   * changed is news, and a real server's denial needs no probe.
+   */
+  private CompletableFuture<Probed> probe(Name name, Inquiry.Finding finding, QueryWindow window) {
+    Entry entry = zone.entry(name);
+    Verdict held = closed || entry == null ? null : zone.zone().verdict(name);
+    if (entry == null || held == null) {
+      return CompletableFuture.completedFuture(new Probed(finding, false));
+    }
     List<Rr> found = finding.verdict().records();
-    return Admission.has(found, Type.CNAME)
-        ? held.records().containsAll(found) && echoes.check(name, true)
-        : !finding.witnessed() && echoes.check(name, false);
+    boolean isAlias = Admission.has(found, Type.CNAME);
+    var suspect =
+        new EchoWatch.Suspect(name, isAlias, entry.hasEcho(), finding.failures().isEmpty());
+    CompletableFuture<Boolean> isEcho =
+        (isAlias ? held.records().containsAll(found) : !finding.witnessed())
+            ? echoes.isEcho(suspect, window)
+            : CompletableFuture.completedFuture(false);
+    return isEcho.thenCompose(
+        echoed -> markEchoed(name, echoed).thenApply(_ -> new Probed(finding, echoed)));
+  }
+
+  /** If the command fails, a later look gives it again. */
+  private CompletableFuture<?> markEchoed(Name name, boolean echoed) {
+    Entry entry = closed ? null : zone.entry(name);
+    return entry == null || entry.hasEcho() == echoed
+        ? CompletableFuture.completedFuture(true)
+        : commit(new OutsideCommand.Echoed(zone.apex, name, echoed), Agenda.Next.NEVER);
   }
 
   /** The replies that a look may begin with. If there are any, it counts from their time. */

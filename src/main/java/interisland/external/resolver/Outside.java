@@ -247,7 +247,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
             && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
       return false;
     }
-    zone.note(name, new Entry(0, false, rank, null, replica.time()));
+    zone.note(name, new Entry(0, false, rank, null, replica.time(), null));
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
@@ -402,6 +402,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
               apex,
               name,
               (zone, entry) -> zone.note(name, entry.abandoned() ? entry : entry.failing(replica)));
+      case OutsideCommand.Echoed(Name apex, Name name, boolean echoed) ->
+          change(apex, name, (zone, entry) -> zone.note(name, entry.withEcho(echoed)));
       case OutsideCommand.Abandon(Name apex, Name name) ->
           change(
               apex,

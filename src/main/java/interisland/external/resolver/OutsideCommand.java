@@ -48,6 +48,9 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** The first of a run of failures. */
   record Failed(Name apex, Name name) implements OutsideCommand {}
 
+  /** The resolver has begun or ceased to get a held name from a gateway. */
+  record Echoed(Name apex, Name name, boolean echoed) implements OutsideCommand {}
+
   /** A new name keeps failing. It is refused for a while. */
   record Abandon(Name apex, Name name) implements OutsideCommand {}
 

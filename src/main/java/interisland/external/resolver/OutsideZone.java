@@ -46,6 +46,7 @@ final class OutsideZone {
    * @param failingSince the mission time of the first of its present failures, or 0
    * @param failingSinceElapsed the same moment in elapsed time, if that is known
    * @param usedAt the mission time of its last use on any island, if that is known
+   * @param echoed true if the resolver gets the name from a gateway, and otherwise null
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Entry(
@@ -53,7 +54,8 @@ final class OutsideZone {
       boolean abandoned,
       Rank rank,
       @Nullable Long failingSinceElapsed,
-      @Nullable Long usedAt) {
+      @Nullable Long usedAt,
+      @Nullable Boolean echoed) {
     boolean isSound() {
       return failingSince == 0 && !abandoned;
     }
@@ -62,19 +64,28 @@ final class OutsideZone {
     Entry failing(StateContext replica) {
       return failingSince != 0
           ? this
-          : new Entry(replica.time(), false, rank, replica.elapsed(), usedAt);
+          : new Entry(replica.time(), false, rank, replica.elapsed(), usedAt, echoed);
     }
 
     Entry settled(boolean nowAbandoned) {
-      return new Entry(0, nowAbandoned, rank, null, usedAt);
+      return new Entry(0, nowAbandoned, rank, null, usedAt, echoed);
     }
 
     Entry with(Rank newRank) {
-      return new Entry(failingSince, abandoned, newRank, failingSinceElapsed, usedAt);
+      return new Entry(failingSince, abandoned, newRank, failingSinceElapsed, usedAt, echoed);
     }
 
     Entry used(long at) {
-      return new Entry(failingSince, abandoned, rank, failingSinceElapsed, at);
+      return new Entry(failingSince, abandoned, rank, failingSinceElapsed, at, echoed);
+    }
+
+    boolean hasEcho() {
+      return echoed != null;
+    }
+
+    Entry withEcho(boolean now) {
+      return new Entry(
+          failingSince, abandoned, rank, failingSinceElapsed, usedAt, now ? true : null);
     }
   }
 

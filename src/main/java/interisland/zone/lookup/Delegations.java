@@ -29,11 +29,12 @@ public final class Delegations {
 
   /**
    * The name just below an outside alias whose CNAME set every gateway denies over DNS, unasked. A
-   * resolver that passes that denial on gets the alias from a gateway too. Null if it is too long.
+   * resolver that passes that denial on gets the alias from a gateway too. Below a long alias there
+   * is no room, so the probe then takes the place of its first labels.
    */
-  public static @Nullable Name echoProbe(Name alias) {
+  public static Name echoProbe(Name alias) {
     return PROBE_LABEL.length + alias.length() > Name.MAX_BYTES
-        ? null
+        ? echoProbe(alias.parent())
         : Name.fromWire(new ByteWriter().raw(PROBE_LABEL).raw(alias.wire()).toBytes());
   }
 

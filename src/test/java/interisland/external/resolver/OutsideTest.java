@@ -1430,12 +1430,7 @@ class OutsideTest {
     world.scheduler.runFor(2 * BOUND_MS);
     assertThat(earth.lookUp(alias).stale()).isFalse();
 
-    dialer.script =
-        request ->
-            List.of(
-                Name.of(request.getQuestion().getName()).isWithin(Name.of(alias))
-                    ? forward(request)
-                    : resolve(request));
+    forwardToGateway(Name.of(alias));
     world.scheduler.runFor(2 * BOUND_MS);
     assertThat(earth.lookUp(alias).stale()).isTrue();
     assertThat(earth.lookUp("www.earth.").stale()).isFalse();
@@ -1443,6 +1438,61 @@ class OutsideTest {
     dialer.script = request -> List.of(resolve(request));
     world.scheduler.runFor(BOUND_MS / 2);
     assertThat(earth.lookUp(alias).stale()).isFalse();
+  }
+
+  private void forwardToGateway(Name subtree) {
+    dialer.script =
+        request ->
+            List.of(
+                Name.of(request.getQuestion().getName()).isWithin(subtree)
+                    ? forward(request)
+                    : resolve(request));
+  }
+
+  private void holdEcho(String name, String record, Name forwarded) {
+    publish(name + " 5 IN " + record, "www.earth. 5 IN A 10.0.0.1");
+    fetch(earth, name);
+    forwardToGateway(forwarded);
+    world.scheduler.runFor(200_000);
+    assertThat(earth.lookUp(name).stale()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CNAME www.earth., false", "CNAME www.earth., true", "A 10.0.0.7, false"})
+  void aNewLeaderNeverTakesAnEchoForFresh(String record, boolean probeFails, @TempDir Path folder) {
+    if (record.startsWith("A")) {
+      broken.addAll(List.of("echo.earth.MX", "echo.earth.AAAA"));
+    }
+    holdEcho("echo.earth.", record, Name.of("echo.earth."));
+    var forwarding = dialer.script;
+    dialer.script =
+        request ->
+            probeFails && request.getQuestion().getType() == Type.CNAME
+                ? List.of(ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of()))
+                : forwarding.apply(request);
+
+    earth.replica.restart(folder);
+    for (int ms = 0; ms < 50_000; ms += 10) {
+      world.scheduler.runFor(10);
+      assertThat(earth.lookUp("echo.earth.").stale()).as("after %d ms", ms).isTrue();
+    }
+  }
+
+  @Test
+  void anAliasWithNoRoomBelowItDoesNotConfirmItself() {
+    String below = ("x".repeat(59) + ".").repeat(4) + "earth.";
+    String alias = "a.b.c.d." + below;
+    assertThat(Name.of(alias).length()).isEqualTo(Name.MAX_BYTES);
+    holdEcho(alias, "CNAME www.earth.", Name.of(below).parent());
+  }
+
+  @Test
+  void anEchoEndsThoughTheRealServersFailTheProbe() {
+    holdEcho("echo.earth.", "CNAME www.earth.", Name.of("echo.earth."));
+    broken.add("_interisland.echo.earth.");
+    dialer.script = request -> List.of(resolve(request));
+    world.scheduler.runFor(BOUND_MS / 2);
+    assertThat(earth.lookUp("echo.earth.").stale()).isFalse();
   }
 
   /** Earth's own reply. Like a resolver, it does not pass on the stale mark. */
