@@ -72,6 +72,24 @@ public final class LocalZones {
     return local == null || isTaken(zones, name) ? null : atLastSerial(local, zones);
   }
 
+  /**
+   * If a built-in zone has denied the link's name, the root or {@code arpa} zone of another island
+   * that may have gained it since. A resolver's zone never does.
+   */
+  static @Nullable Zone deniedFor(Zones zones, ChainStep link) {
+    Zone read = link.zone;
+    if (read == null || !read.info().origin().equals(ORIGIN) || Overrides.areIn(read)) {
+      return null;
+    }
+    Zone zone = zones.enclosing(link.name, 0, link.length);
+    return zone == null
+            || Delegations.isResolvers(zone)
+            || zones.confirmedAt(zone.info().origin()) == Zones.ALWAYS
+            || denying(link.toName()) == null
+        ? null
+        : zone;
+  }
+
   private static boolean isTaken(Zones zones, byte[] wire) {
     Name name = Name.fromWire(wire, 0);
     Claim claim = zones.claim(name);

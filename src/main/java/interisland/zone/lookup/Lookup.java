@@ -67,7 +67,7 @@ public final class Lookup {
     for (Zone zone : walk.zonesRead()) {
       int serial = Serials.of(Walk.soa(zone));
       long ageMs = walk.ageMs(zones, zone);
-      sources.add(new Answer.Source(zone, serial, zone.info().isStaleAt(ageMs), ageMs));
+      sources.add(new Answer.Source(zone, serial, walk.isStaleAt(zone, ageMs), ageMs));
     }
     return sources;
   }

@@ -56,6 +56,9 @@ final class Walk {
   /** Where in the last name the owner of a denial's SOA starts, unless that is its own apex. */
   private int denialFrom = AT_APEX;
 
+  /** The replica on whose behalf a built-in zone has denied the last name, if one has. */
+  private @Nullable Zone stoodInFor;
+
   private long staleAgeMs;
   private long now;
   private int maxReplyBytes;
@@ -153,13 +156,14 @@ final class Walk {
         ended = count == 1 ? Status.REFUSED : Status.OK;
       }
     }
+    status = ended;
+    stoodInFor = isNegative() ? LocalZones.deniedFor(zones, last()) : null;
     for (int i = 0; i < zonesRead.size(); i++) {
       long ageMs = ageMs(zones, zonesRead.get(i));
-      if (zonesRead.get(i).info().isStaleAt(ageMs)) {
+      if (isStaleAt(zonesRead.get(i), ageMs)) {
         staleAgeMs = Math.max(staleAgeMs, ageMs);
       }
     }
-    status = ended;
     chooseDenial(zones, type, overridden);
     return ended;
   }
@@ -186,12 +190,24 @@ final class Walk {
   /** The age of what was read from a zone. */
   long ageMs(Zones zones, Zone zone) {
     long ageMs = zones.ageMs(zone, now);
+    if (stoodInFor != null && zone.equals(last().zone)) {
+      // The zone list would have named it. A replica that holds no name has no age of its own.
+      ageMs = Math.abs(now - zones.confirmedAt(stoodInFor.info().origin()));
+      ageMs = Math.max(ageMs, stoodInFor.size() == 0 ? 0 : zones.ageMs(stoodInFor, now));
+    }
     for (int i = 0; i < count; i++) {
       if (links[i].ownAgeMs > ageMs && zone.equals(links[i].zone)) {
         ageMs = links[i].ownAgeMs;
       }
     }
     return ageMs;
+  }
+
+  /** Whether what was read from a zone is stale at that age. */
+  boolean isStaleAt(Zone zone, long ageMs) {
+    return (stoodInFor != null && zone.equals(last().zone) ? stoodInFor : zone)
+        .info()
+        .isStaleAt(ageMs);
   }
 
   /** Lets go of the zones, so that an idle thread keeps no old version in memory. */
@@ -204,6 +220,7 @@ final class Walk {
     aroundFirst = null;
     firstSoa = null;
     denial = null;
+    stoodInFor = null;
     uncut = null;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.zone.Claim;
+import interisland.zone.file.RecordText;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ class LocalZonesTest {
 
   LocalZonesTest() {
     rig.tables.setClaims(List.of(ALL));
+    rig.tables.setConfirmedAt("earth", Rig.NOW);
   }
 
   @ParameterizedTest
@@ -42,6 +44,35 @@ class LocalZonesTest {
     assertThat(rig.ask(name, "PTR").getRcode()).isEqualTo(Rcode.NXDOMAIN);
     Answer answer = Lookup.answer(rig.tables.snapshot(), Name.of(name), Type.A, Rig.NOW);
     assertThat(answer.isAbsentAbroad("mars") || answer.stale()).isFalse();
+  }
+
+  private Answer lookUp(String name, int type, long afterMs) {
+    return Lookup.answer(rig.tables.snapshot(), Name.of(name), type, Rig.NOW + afterMs);
+  }
+
+  @Test
+  void aDenialIsAsOldAsTheListThatWouldHaveNamedIt() {
+    rig.tables.installPartial(Name.ROOT, Rig.INFO.withConfirmedAt(0), Rig.HEAD);
+    assertThat(lookUp("printer.internal.", Type.A, Rig.STALE_AFTER_MS).stale()).isFalse();
+
+    long late = Rig.STALE_AFTER_MS + 1;
+    for (String name : List.of("printer.internal.", "internal.", "1.0.0.10.in-addr.arpa.")) {
+      Answer answer = lookUp(name, Type.A, late);
+      assertThat(answer.stale()).as(name).isTrue();
+      assertThat(answer.zones().getFirst().ageMs()).isEqualTo(late);
+      assertThat(answer.authority().getFirst().ttl()).isEqualTo(Walk.STALE_TTL);
+    }
+    assertThat(lookUp("localhost.", Type.A, late).stale()).isFalse();
+    assertThat(lookUp("localhost.", Type.MX, late).stale()).isFalse();
+  }
+
+  @Test
+  void oneUnderAResolversZoneHasNoAge() {
+    rig.tables.installPartial(Name.ROOT, Rig.INFO, Rig.HEAD);
+    String soa = ". 60 IN SOA %1$s %1$s 6 1 1 1 60".formatted(Delegations.RESOLVER_SERVER);
+    rig.tables.advance(Name.ROOT, RecordText.parse(soa), Rig.HEAD);
+
+    assertThat(lookUp("printer.internal.", Type.A, 2 * Rig.STALE_AFTER_MS).stale()).isFalse();
   }
 
   @Test
