@@ -908,6 +908,7 @@ paths:
   /v1/admin/resolvers/add:
     post:
       summary: Fill a zone from a recursive resolver
+      description: "If the zone has a resolver already, the settings that are left out stay as they are."
       x-access: island-admin
       security: [{token: []}]
       parameters:

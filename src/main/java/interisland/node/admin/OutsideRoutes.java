@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 import tools.jackson.databind.node.ArrayNode;
@@ -56,15 +57,24 @@ public final class OutsideRoutes implements RouteGroup {
 
   private void open(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
+    Name apex = Orders.zone(call);
+    Optional<WayOut> known =
+        orders.read(island.outside()::standings).stream()
+            .map(Outside.Standing::way)
+            .filter(way -> way.apex().equals(apex))
+            .findAny();
     WayOut way =
         new WayOut(
-            Orders.zone(call),
+            apex,
             Server.of(Addresses.parseServers(call.required("address")), null),
-            ZoneRoutes.boundOrUsual(call, orders, island),
-            number(call, "min_ttl_s", WayOut.DEFAULT_MIN_TTL_S),
-            number(call, "max_names", WayOut.DEFAULT_MAX_NAMES),
+            known.isPresent() && call.parameter("stale_after_s").isEmpty()
+                ? known.get().staleAfterMs()
+                : ZoneRoutes.boundOrUsual(call, orders, island),
+            number(call, "min_ttl_s", known.map(WayOut::minTtlS).orElse(WayOut.DEFAULT_MIN_TTL_S)),
+            number(call, "max_names", known.map(WayOut::maxNames).orElse(WayOut.DEFAULT_MAX_NAMES)),
             call.parameter("types")
                 .map(text -> Stream.of(text.split(",", -1)).map(WayOut::type).toList())
+                .or(() -> known.map(WayOut::types))
                 .orElse(WayOut.DEFAULT_TYPES));
     OwnZones.checkBound(way.staleAfterMs());
     var _ = orders.give(new OutsideCommand.Open(way));

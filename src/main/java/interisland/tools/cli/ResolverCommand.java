@@ -43,7 +43,9 @@ final class ResolverCommand {
     }
   }
 
-  @Command(name = "add", description = "Name a resolver, or replace its settings.")
+  @Command(
+      name = "add",
+      description = "Name a resolver, or change its address and the options that you give.")
   static final class Add extends Listing {
     @Parameters(index = "0", paramLabel = "ZONE", description = ZONE)
     private String zone = "";

@@ -88,7 +88,19 @@ class UnboundIT {
               assertThat(lab.dig("tharsis-1", "+short", "www.example.", "LOC")).contains("52 0 0"));
       assertThat(lookUp(lab, "www.example.", "A").path("serial").asLong())
           .isGreaterThan(serial + 1);
+      aRepeatedOrderKeepsTheOptionsThatItDoesNotName(lab, unbound.address());
     }
+  }
+
+  private static void aRepeatedOrderKeepsTheOptionsThatItDoesNotName(
+      RunningLab lab, String address) {
+    String shown = "";
+    for (String option : List.of("--min-ttl=7", "--max-names=50", "--stale-after=900", "--json")) {
+      shown = lab.command("resolver", "add", ".", address, option, "--island", "earth").ok();
+    }
+    assertThat(shown.replaceAll("\\s", ""))
+        .contains(
+            "\"min_ttl_s\":7,", "\"max_names\":50,", "\"stale_after_s\":900,", "[\"A\",\"LOC\"]");
   }
 
   @Test
