@@ -103,6 +103,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [busy-zones](busy-zones.md) | a partial zone that changes faster than its link |
 | [forks-and-restores-of-partial-replicas](forks-and-restores-of-partial-replicas.md) | a partial replica whose origin, or whose island, goes back in time |
 | [made-up-soas](made-up-soas.md) | the SOA of an outside or overridden denial, which dnsmasq took for a real one |
+| [echoed-names](echoed-names.md) | a name that the resolver only repeats stays stale under a new leader |
 | [outside-names](outside-names.md) | names from a recursive resolver |
 
 ## Feeds
@@ -254,6 +255,8 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `init_root_suffix_blocks_resolver` | fixed | [notes](bugs/init_root_suffix_blocks_resolver.md) |
 | `forward_zone_rejects_outside_denial` | fixed | [notes](bugs/forward_zone_rejects_outside_denial.md) |
 | `remains_ignore_iterator_status` | no harm found | [notes](bugs/remains_ignore_iterator_status.md) |
+| `private_denial_passes_for_fresh` | fixed | [notes](bugs/private_denial_passes_for_fresh.md) |
+| `link_local_hosts_share_an_inbox` | fixed | [notes](bugs/link_local_hosts_share_an_inbox.md) |
 | `override_races_with_state` | fixed | [notes](bugs/override_races_with_state.md) |
 | `flipped_bit_loses_tickets_in_silence` | fixed | [notes](bugs/flipped_bit_loses_tickets_in_silence.md) |
 | `damaged_write_ahead_file_enters_checkpoints` | fixed | [notes](bugs/damaged_write_ahead_file_enters_checkpoints.md) |

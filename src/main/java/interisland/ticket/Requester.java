@@ -3,8 +3,10 @@ package interisland.ticket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.Sha256;
+import interisland.base.health.Refusal;
 import java.net.InetAddress;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,18 @@ public record Requester(InetAddress address, @Nullable String secret) {
 
   static boolean isOfSecret(byte[] inbox) {
     return inbox.length == SECRET_KEY_BYTES;
+  }
+
+  /**
+   * Refuses to read an inbox that a host on another link may have too. The inbox cannot be named by
+   * the link, as each gateway has its own name for that.
+   */
+  public void requireOwnInbox(Predicate<InetAddress> isOnSeveralLinks) {
+    if (secret == null && address.isLinkLocalAddress() && isOnSeveralLinks.test(address)) {
+      throw Refusal.invalid(
+          "a host on another of this gateway's links may have your link-local address;"
+              + " use another address, or send the header Requester with lookups and inbox calls");
+    }
   }
 
   /** The name of the inbox. A secret itself is never stored. */

@@ -34,6 +34,24 @@ public final class Scopes {
     }
   }
 
+  /** Whether this machine has link-local addresses of that kind on more than one link. */
+  public static boolean isOnSeveralLinks(InetAddress linkLocal) {
+    try {
+      return NetworkInterface.networkInterfaces()
+              .filter(
+                  link ->
+                      link.inetAddresses()
+                          .anyMatch(
+                              own ->
+                                  own.isLinkLocalAddress()
+                                      && own.getAddress().length == linkLocal.getAddress().length))
+              .count()
+          > 1;
+    } catch (SocketException _) {
+      return true;
+    }
+  }
+
   private static @Nullable NetworkInterface find(int index) throws SocketException {
     Found found = BY_INDEX.get(index);
     if (found == null || System.nanoTime() - found.atNanos > KEPT_NANOS) {

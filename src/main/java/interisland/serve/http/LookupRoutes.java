@@ -4,6 +4,7 @@ import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
+import interisland.base.udp.Scopes;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -108,6 +109,7 @@ public final class LookupRoutes implements RouteGroup {
 
   private void inbox(Call call) throws IOException {
     call.requireNetwork();
+    requester(call).requireOwnInbox(Scopes::isOnSeveralLinks);
     Duration wait = wait(call.parameter("wait_s").orElse("0"));
     if (wait.isPositive()) {
       call.requireRoomToWait();
