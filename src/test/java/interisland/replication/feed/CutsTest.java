@@ -9,10 +9,13 @@ import interisland.federation.Excerpt;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.zone.lookup.Answer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -259,6 +262,58 @@ class CutsTest {
   void aWildcardBelowALoopbackNameIsListedAsItself() {
     earth.add("in-addr.arpa.", List.of("*.1.0.0.127.in-addr.arpa."));
     expect(mars, "*.1.0.0.127.in-addr.arpa.", Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*.168.192.in-addr.arpa. 60 IN PTR any.earth.",
+        "*.1.168.192.in-addr.arpa. 60 IN PTR any.earth.",
+        "1.168.192.in-addr.arpa. 60 IN TXT office",
+        "1.168.192.in-addr.arpa. 60 IN NS ns.earth."
+      })
+  void noAbsentPrivateNameIsAskedForOnceTheRecordAboveItIsDeleted(String record) {
+    String kept = "1.1.168.192.in-addr.arpa.";
+    String absent = "7.1.168.192.in-addr.arpa.";
+    earth.add(".", List.of(kept));
+    earth.island.change(".", List.of(), record);
+    expect(mars, "host1.earth.", Answer.Status.OK);
+    assertThat(mars.status(absent)).isEqualTo(Answer.Status.MISS);
+
+    earth.island.restart();
+    earth.island.change(".", List.of(record));
+    sea.run(3000);
+    assertThat(mars.status(absent)).isEqualTo(Answer.Status.NXDOMAIN);
+    expect(mars, kept, Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 3000})
+  void everyPrivateNameStaysListedWhileTheyComeAndGo(int most) {
+    Random random = new Random(most);
+    String wildcard = "*.10.in-addr.arpa.";
+    List<String> names = new ArrayList<>();
+    earth.add(".", List.of(wildcard));
+    expect(mars, "host1.earth.", Answer.Status.OK);
+    for (int round = 0; round < 20; round++) {
+      List<String> gone = List.copyOf(names.subList(0, round < 10 ? 0 : names.size() / 2));
+      List<String> come =
+          IntStream.range(round * most / 10, round < 10 ? (round + 1) * most / 10 : 0)
+              .mapToObj(i -> "%d.%d.%d.10.in-addr.arpa.".formatted(i, random.nextInt(9), i % 4))
+              .toList();
+      earth.update(
+          ".",
+          round == 10 ? Stream.concat(gone.stream(), Stream.of(wildcard)).toList() : gone,
+          come);
+      names.removeAll(gone);
+      names.addAll(come);
+      sea.run(3000);
+      assertThat(names).map(mars::status).containsOnly(Answer.Status.MISS);
+      assertThat(mars.island.zones().claim(Name.ROOT).privateNames()).hasSizeLessThanOrEqualTo(64);
+    }
+    assertThat(mars.status("1.1.9.10.in-addr.arpa.")).isEqualTo(Answer.Status.NXDOMAIN);
+    assertThat(mars.island.zones().claim(Name.ROOT).privateNames())
+        .hasSizeLessThanOrEqualTo(names.size());
   }
 
   @Test

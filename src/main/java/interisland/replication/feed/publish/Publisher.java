@@ -22,12 +22,14 @@ import interisland.zone.lookup.LocalZones;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps our own zone list, and makes its heartbeats. It runs only while a command is applied. */
@@ -48,7 +50,7 @@ public final class Publisher {
   private final SortedSet<Name> unreleased = new TreeSet<>();
 
   /** The private names that this log entry changed in a root or {@code arpa} zone. */
-  private final Set<Name> privateChanges = new HashSet<>();
+  private final Set<Name> privateChanges = new TreeSet<>();
 
   /** Those zones, if it changed too many names to look at each. */
   private final Set<Name> muchChanged = new HashSet<>();
@@ -175,23 +177,39 @@ public final class Publisher {
 
   /** Makes a heartbeat if the list no longer says which deeds the island holds. */
   public void listDeeds(Feed own) {
-    if (!deeds(own, false).equals(own.deeds.get())) {
+    NavigableMap<Name, Boolean> outline = privateOutline(own, false);
+    if (deeds(outline).equals(own.deeds.get())) {
+      tenures.get().state.privateOutline = outline;
+    } else {
       beat(own);
     }
   }
 
-  private ListedDeeds deeds(Feed own, boolean thorough) {
-    ListedDeeds last = own.deeds.get();
-    List<Name> listed = last == null ? List.of() : last.privateNames();
-    PrivateNames names = new PrivateNames(this::ownZone);
+  private ListedDeeds deeds(Map<Name, Boolean> outline) {
     return ListedDeeds.of(tenures.get().deeds(), context.island(), this::ownZone)
-        .withPrivate(
-            names.among(
-                Stream.concat(listed.stream(), privateChanges.stream()),
-                zone ->
-                    replaced.contains(zone.apex())
-                        || muchChanged.contains(zone.apex())
-                        || (thorough && names.lacksSomeOf(zone, listed))));
+        .withPrivate(PrivateNames.listed(outline));
+  }
+
+  private NavigableMap<Name, Boolean> privateOutline(Feed own, boolean thorough) {
+    NavigableMap<Name, Boolean> before = lastOutline(own);
+    PrivateNames names = new PrivateNames(this::ownZone);
+    return names.outline(
+        before,
+        privateChanges,
+        zone ->
+            replaced.contains(zone.apex())
+                || muchChanged.contains(zone.apex())
+                || (thorough && names.lacksSomeOf(zone, before.keySet())));
+  }
+
+  /** Data of 0.6 has no outline, so each listed name counts as folded. */
+  private NavigableMap<Name, Boolean> lastOutline(Feed own) {
+    NavigableMap<Name, Boolean> outline = new TreeMap<>(tenures.get().state.privateOutline);
+    ListedDeeds last = own.deeds.get();
+    if (outline.isEmpty() && last != null) {
+      last.privateNames().forEach(name -> outline.put(name, true));
+    }
+    return outline;
   }
 
   /**
@@ -268,7 +286,8 @@ public final class Publisher {
         listed.add(Listing.markAt(id, apex, epoch, now));
       }
     }
-    ListedDeeds deeds = deeds(own, true);
+    tenures.get().state.privateOutline = privateOutline(own, true);
+    ListedDeeds deeds = deeds(tenures.get().state.privateOutline);
     replaced.clear();
     Catalog.Change change = new Catalog.Change(listed, delisted);
     partings.get().beforeListing(change);

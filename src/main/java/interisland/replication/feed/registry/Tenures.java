@@ -93,6 +93,10 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
 
+    /** The private names of our root and {@code arpa} zones, with whether each is folded. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Name, Boolean> privateOutline = new TreeMap<>();
+
     /** The version of the own suffixes that the listed caveats are in step with. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long caveatsFollowed;
