@@ -354,11 +354,7 @@ final class Check {
    * between.
    */
   private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
-    // A restored island may have shown later serials, in the life that it lost.
-    OptionalInt last =
-        source.catalog() || upstream.suffixes.wasRestored()
-            ? OptionalInt.empty()
-            : upstream.zones.handedOverAt(apex);
+    OptionalInt last = source.catalog() ? OptionalInt.empty() : upstream.zones.handedOverAt(apex);
     if (last.isEmpty() || !Serials.isNewer(serial(theirs), last.getAsInt())) {
       return completedFuture(false);
     }

@@ -31,6 +31,7 @@ import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -51,6 +52,7 @@ final class FollowedZones {
   private final PrimarySerials primaries;
   private final LastUpdates lastUpdates;
   private final Consumer<Name> infoChanged;
+  private final BooleanSupplier wasRestored;
 
   /** Zones that have yet to be compared whole with their primary's copy. */
   private final MirroredTable<Name, Boolean> unchecked;
@@ -71,6 +73,7 @@ final class FollowedZones {
       Ledger ledger,
       FollowedPlaces places,
       Consumer<Name> infoChanged,
+      BooleanSupplier wasRestored,
       ByteWriter uncheckedPrefix,
       ByteWriter rewoundPrefix,
       ByteWriter stagedPrefix,
@@ -81,6 +84,7 @@ final class FollowedZones {
     this.ledger = ledger;
     this.places = places;
     this.infoChanged = infoChanged;
+    this.wasRestored = wasRestored;
     serials = new OwnSerials(replica, ledger);
     primaries = new PrimarySerials(replica, ledger);
     lastUpdates = new LastUpdates(replica.store());
@@ -270,7 +274,9 @@ final class FollowedZones {
       throw overtaken();
     }
     serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));
-    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, false);
+    // A restored island may have shown later serials, in the life that it lost.
+    boolean withheld = confirmedAt == 0 && wasRestored.getAsBoolean();
+    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, withheld);
     settle(apex);
     if (confirmedAt == 0) {
       unchecked.put(apex, true);

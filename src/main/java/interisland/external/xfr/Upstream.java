@@ -116,6 +116,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
             ledger,
             places,
             infoChanged,
+            suffixes::wasRestored,
             keyspace().key(1),
             keyspace().key(5),
             keyspace().key(6),

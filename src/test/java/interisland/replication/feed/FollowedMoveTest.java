@@ -13,8 +13,10 @@ import interisland.external.xfr.Server;
 import interisland.external.xfr.Source;
 import interisland.external.xfr.Upstream;
 import interisland.external.xfr.UpstreamCommand;
+import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
@@ -48,6 +50,7 @@ class FollowedMoveTest {
 
   private boolean keepsJournal = true;
   private boolean breaksOff;
+  private boolean mended;
   private boolean hangs;
 
   @BeforeEach
@@ -97,7 +100,7 @@ class FollowedMoveTest {
         answer.addAll(onlyIn(serial, serial + 1));
         answer.addAll(onlyIn(serial + 1, serial));
       }
-      if (breaksOff) {
+      if (breaksOff && !mended) {
         return answer;
       }
     } else {
@@ -185,6 +188,36 @@ class FollowedMoveTest {
     sea.awaitEqual(DEPOT, luna, mars);
     assertThat(serialsAtMars()).containsExactly(1, 2, 3, 4, 5);
     assertThat(mars.ageMs(DEPOT)).isLessThan(Archipelago.BOUND_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAreTheyAtARestoredIslandWhoseHostsSeeOnlyTheNewest(boolean stallsHalfWay) {
+    luna.replica.entry(luna.suffixes::pause);
+    luna.order(Resume.ALL);
+    assertThat(luna.suffixes.wasRestored()).isTrue();
+    handOver(DEPOT);
+    publish("gate", "brief");
+    publish("gate", "back");
+    publish("gate", "back", "new");
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+    luna.watch(
+        zones -> {
+          Zone zone = zones.get(APEX);
+          if (zone != null && gateAt(luna) == Answer.Status.OK) {
+            assertThat(Serials.of(zone.soa())).isEqualTo(5);
+          }
+          breaksOff |= stallsHalfWay && zone != null && Serials.of(zone.soa()) == 2;
+        });
+    follow(luna, DEPOT);
+    assertThat(gateAt(luna)).isEqualTo(stallsHalfWay ? Answer.Status.MISS : Answer.Status.OK);
+    luna.restart();
+    mended = true;
+    sea.run(SETTLE_MS);
+
+    sea.awaitEqual(DEPOT, luna, mars);
+    assertThat(serialsAtMars()).containsExactly(1, 2, 3, 4, 5);
+    assertThat(List.of(luna, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
   }
 
   @ParameterizedTest
