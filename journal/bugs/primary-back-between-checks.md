@@ -31,3 +31,22 @@ A primary that misses no check is still found late, and `soIsOneThatMissedNoChec
 ## What an independent check then tried
 
 An independent check gave BIND other records at the same serial. After the gateway had been down for 80 s, it raised `primary-behind` at once. An outage of the primary within an hour of the first copy caused no comparison, as the hourly limit says, and nor did a gateway's absence of 20 s.
+
+## Asking again for the last step
+
+That option was then built, since "only a whole transfer tells" is true only of a primary whose last step is the same. One that is put back and takes other updates has another step between our last two serials. `checks/mended/primary_back_between_checks.py` shows it with BIND: before, Earth kept two lost names and lacked two new ones, with no alarm. Now it has the primary's records after the next check, or raises `primary-behind` if the serials are level.
+
+`LastSteps` asks for an IXFR from the serial before ours, reads its first step, and compares the sum of its hashes with that of our own last transaction. A difference has the zone compared whole.
+
+| option | verdict |
+|---|---|
+| Begin every IXFR one step earlier | It saves a connection. But a primary that lacks that step sends its whole zone, which must then be dropped and asked for again. |
+| A request of its own, at every check | A TCP connection for each idle zone and REFRESH. |
+| The same, when the serial has changed or a NOTIFY has come | Chosen. A primary that restarts sends NOTIFY, and an idle zone costs nothing. |
+| Several steps | A restored primary has no journal from before its restore, so the further back the request begins, the likelier is a reply that tells nothing. |
+
+A sound primary may word a step otherwise than it was stored here. That costs one AXFR, and the zone's steps are then not compared for an hour.
+
+**Cost.** One more short IXFR for each change or NOTIFY.
+
+**What is left.** The zone has taken no step since its copy, the step is over 64 KiB, the primary lacks it, or it is the same in both lives. The whole comparison finds those within the bound. The expected failure is now `ChangedSourceTest.aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld`. Closing it would take an AXFR at each change.

@@ -23,6 +23,7 @@ import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Step;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -141,8 +142,10 @@ final class Check {
    * @param held null if the zone has yet to be copied whole
    * @param doubted whether the primary's serials may stand for other records than ours do
    * @param audited whether to compare the zone whole though nothing is in doubt
+   * @param prompted whether more than a timer asks for this check, as a NOTIFY does
    */
-  CompletableFuture<Boolean> run(@Nullable Rr held, boolean doubted, boolean audited) {
+  CompletableFuture<Boolean> run(
+      @Nullable Rr held, boolean doubted, boolean audited, boolean prompted) {
     this.doubted = doubted;
     if (held == null) {
       return newestFirst(source)
@@ -165,9 +168,25 @@ final class Check {
               }
               Supplier<CompletableFuture<Boolean>> usual =
                   () -> equal ? completedFuture(true) : takeChanges(held);
-              return audited ? audit(held, usual) : usual.get();
+              if (audited) {
+                return audit(held, usual);
+              }
+              return (equal && !prompted ? completedFuture(false) : lastStepDiffers())
+                  .thenCompose(
+                      differs -> {
+                        this.doubted = differs && !equal;
+                        return !differs ? usual.get() : equal ? audit(held, usual) : takeWhole();
+                      });
             },
             replica.loop());
+  }
+
+  /** It ends on the state loop. */
+  private CompletableFuture<Boolean> lastStepDiffers() {
+    Step last = source.catalog() ? null : upstream.zones.lastStep(apex);
+    return last == null
+        ? completedFuture(false)
+        : offers.lastSteps.differs(client, primary.first(), last, beganAt);
   }
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */

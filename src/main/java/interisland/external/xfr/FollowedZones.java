@@ -29,6 +29,7 @@ import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
+import interisland.zone.journal.Step;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
@@ -115,6 +116,19 @@ final class FollowedZones {
     Zone held = unchecked.get(apex) != null ? null : zones.get(apex);
     // A zone may have been added by other means while the first copy was awaited.
     return held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
+  }
+
+  /** The last transaction of a zone, if it is kept and is small. */
+  @Nullable Step lastStep(Name apex) {
+    Zone zone = get(apex);
+    long before = zone == null ? -1 : zone.head().sequence() - 1;
+    if (zone == null
+        || before < ledger.oldestSequence(apex)
+        || ledger.historyBytes(apex, before) > LastSteps.MAX_BYTES) {
+      return null;
+    }
+    Step step = ledger.history(apex, before, LastSteps.MAX_BYTES).getFirst();
+    return step.pieces() == 0 ? step : null;
   }
 
   boolean isOtherwiseHeld(Name apex) {

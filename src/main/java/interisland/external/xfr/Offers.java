@@ -50,6 +50,7 @@ final class Offers {
   }
 
   final SoaQueries soas;
+  final LastSteps lastSteps;
   private final Executor loop;
   private final Consumer<Name> due;
   private final Map<Server, Silence> silent = new HashMap<>();
@@ -59,6 +60,7 @@ final class Offers {
   Offers(SoaQueries soas, Executor loop, Consumer<Name> due) {
     this.soas = soas;
     this.loop = loop;
+    lastSteps = new LastSteps(loop);
     this.due = due;
   }
 

@@ -74,6 +74,9 @@ public final class Refresher {
   /** Those of the last report, which the log may not have applied yet. */
   private Map<Name, Long> copiedLately = Map.of();
 
+  /** The sources whose next check was asked for, as by a NOTIFY. */
+  private final Set<Name> prompted = new HashSet<>();
+
   /** The sources that await `resume`, and the version of the suffixes when they were last due. */
   private final SequencedSet<Name> barred = new LinkedHashSet<>();
 
@@ -106,6 +109,9 @@ public final class Refresher {
     upstream.onDue(
         source -> {
           inbox.review(source);
+          if (leadingSince >= 0) {
+            prompted.add(source.apex());
+          }
           schedule(source, Agenda.AT_ONCE);
         },
         this::scheduleAll);
@@ -179,6 +185,7 @@ public final class Refresher {
       copiedAt.clear();
       copiedLately = Map.of();
       barred.clear();
+      prompted.clear();
       scheduleAll();
     }
     if (suffixesSeen != upstream.suffixes.version()) {
@@ -230,6 +237,7 @@ public final class Refresher {
 
   private CompletableFuture<Agenda.Next> check(String primary, Name apex) {
     Source source = upstream.source(apex);
+    boolean asked = prompted.remove(apex);
     if (source == null || !source.primary().toString().equals(primary)) {
       Objects.requireNonNull(offers).forget(apex);
       refused.forget(apex);
@@ -248,7 +256,7 @@ public final class Refresher {
     Check check =
         new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
     return CompletableFuture.completedFuture(check)
-        .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt)))
+        .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt), asked))
         .exceptionallyComposeAsync(
             failure ->
                 troubleOf(failure, check).kind() == RefreshFailure.Kind.BEHIND

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.file.RecordText;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /** An equal serial proves nothing once the primary has gone back, or is another source. */
@@ -246,9 +249,66 @@ class ChangedSourceTest {
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
+  /** The zone goes from 4 to 5 by this step. */
+  private void step(Object... edits) {
+    rig.transfers.put(Type.IXFR, records(edits));
+    publish(5, OLD, LATER);
+    assertThat(hosts()).containsExactly("later.earth.", "old.earth.");
+  }
+
+  /** The primary's IXFR from 4 is this one from now on. */
+  private void retell(Object... items) {
+    rig.dialer.script =
+        request ->
+            request.getSection(Section.AUTHORITY).stream()
+                    .anyMatch(soa -> Serials.of(Rr.of(soa)) == 4)
+                ? List.of(ScriptedDialer.reply(request, Rcode.NOERROR, records(items)))
+                : rig.answer(request);
+  }
+
+  @Test
+  void aPrimaryThatPassedOurSerialByAnotherStepIsFoundOutAtItsNextChange() {
+    step(5, 4, 5, LATER, 5);
+    retell(6, 4, 5, NEW, 5, OLD, 6, 6);
+    rig.transfers.put(Type.IXFR, records(6, 5, OLD, 6, 6));
+    publish(6, NEW);
+    assertThat(hosts()).containsExactly("new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void oneThatOnlyReachedItIsFoundOutAtItsNotify() {
+    step(5, 4, 5, LATER, 5);
+    retell(5, 4, 5, NEW, 5);
+    publish(5, OLD, NEW);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the same", "respelt", "whole", "merged", "worded otherwise"})
+  void aSoundPrimaryIsNotCopiedForItsLastStep(String reply) {
+    step(5, 4, 5, LATER, 5);
+    switch (reply) {
+      case "respelt" -> retell(5, 4, OLD, 5, OLD.replace(" 60 ", " 30 "), LATER, 5);
+      case "whole" -> retell(5, OLD, LATER, 5);
+      case "merged" -> retell(6, 4, 6, NEW, 6);
+      case "worded otherwise" -> retell(5, 4, 5, LATER, LATER, 5);
+      default -> {}
+    }
+    for (int i = 0; i < 3; i++) {
+      rig.notifyOf("earth.");
+    }
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(reply.equals("worded otherwise") ? 2 : 1);
+    assertThat(rig.alarms()).isEmpty();
+
+    long asked = rig.dialer.count(Type.IXFR);
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
+    assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(asked);
+  }
+
   @Test
   @KnownBug("primary-back-between-checks")
-  void soIsOneThatMissedNoCheck() {
+  void aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld() {
     publish(4, NEW);
     assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
   }

@@ -124,8 +124,9 @@ class EverySerialTest {
     addHosts(7, 300);
     if (comparedWhole) {
       readdress();
+    } else {
+      rig.notifyOf("earth.");
     }
-    rig.notifyOf("earth.");
     assertEverySerialTaken();
     assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(4);
   }
