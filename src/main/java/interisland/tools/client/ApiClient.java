@@ -179,10 +179,6 @@ public final class ApiClient {
     return status(url).equals(OptionalInt.of(HttpURLConnection.HTTP_OK));
   }
 
-  public boolean sendsHeader(String name) {
-    return !headersAmong(name).isEmpty();
-  }
-
   /** Asks all servers for {@code /healthz} at once, and says which of these the first reply has. */
   public Set<String> headersAmong(String... names) {
     return probe(names).orElse(Set.of());
@@ -215,21 +211,6 @@ public final class ApiClient {
       return Optional.empty();
     } finally {
       threads.shutdown();
-    }
-  }
-
-  /** Whether the first server's {@code /healthz} answers 200, and has none of these headers. */
-  public boolean isReadyWithout(String... headers) {
-    try {
-      HttpURLConnection connection = open(servers.getFirst().resolve("/healthz"), PROBE_PATIENCE);
-      try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-            && Stream.of(headers).allMatch(name -> connection.getHeaderField(name) == null);
-      } finally {
-        connection.disconnect();
-      }
-    } catch (IOException _) {
-      return false;
     }
   }
 
