@@ -493,9 +493,11 @@ paths:
                   due: {type: boolean, description: "Whether anything waits."}
                   suffixes: {type: array, items: {type: string}}
                   zones: {type: array, items: {type: object, properties: {zone: {type: string}, published: {type: boolean}, local: {type: boolean}, no_updates: {type: boolean}}}}
-                  awaits_first_site: {type: boolean, description: "Whether absent names miss until a neighbour is heard, or until no_wait."}
+                  awaits_first_site: {type: boolean, description: "Whether absent names miss until the neighbours are heard, or until no_wait."}
                   left_out: {type: array, items: {type: string}, description: "Those of the suffixes that only their own name resumes."}
                   answering: {type: array, items: {type: string}, description: "Those of the suffixes that answer here, and wait only to be published."}
+                  unheard: {type: array, items: {type: string}, description: "The parties that publishing waits to hear from."}
+                  untold: {type: array, items: {type: string}, description: "The gateways that have yet to tell what their replaced data folders knew."}
                   hidden: {type: array, items: {type: string}}
                   exposed: {$ref: "#/components/schemas/Exposed"}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
@@ -513,7 +515,8 @@ paths:
         - {name: all, in: query, schema: {type: boolean}, description: "Every suffix that waits, but for those that an earlier order left out. Give either this or `suffixes`."}
         - {name: suffixes, in: query, schema: {type: string}, description: "Those that are still this island's, with commas between."}
         - {name: except, in: query, schema: {type: string}, description: "Zones or suffixes among them that have moved away, with commas between."}
-        - {name: no_wait, in: query, schema: {type: boolean}, description: "Do not wait for the sites that joined after the backup. `except` may then name their suffixes."}
+        - {name: no_wait, in: query, schema: {type: boolean}, description: "Publish without waiting for the neighbours. `except` may then name the suffixes of forgotten sites."}
+        - {name: without, in: query, schema: {type: string}, description: "Gateways that cannot run, with commas between. The order is refused while any other has yet to start."}
       responses:
         "200":
           description: Done.
@@ -523,8 +526,10 @@ paths:
                 type: object
                 properties:
                   resumed: {type: array, items: {type: string}}
-                  awaits_first_site: {type: boolean, description: "Whether absent names miss until a neighbour is heard, or until no_wait."}
-                  deferred: {type: boolean, description: "Whether the zones are published only once the alarm `awaits-joins` has cleared."}
+                  awaits_first_site: {type: boolean, description: "Whether absent names miss until the neighbours are heard, or until no_wait."}
+                  deferred: {type: boolean, description: "Whether the zones are published only once the parties in `unheard` are heard. `resumed` is then empty."}
+                  answering: {type: array, items: {type: string}, description: "The suffixes that answer here, and wait only to be published."}
+                  unheard: {type: array, items: {type: string}}
                   waiting: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/refill:

@@ -128,6 +128,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [cuts](cuts.md) | denying a name only where no zone can lie between |
 | [subscribers-through-a-move](subscribers-through-a-move.md) | skipping no serial when a zone moves |
 | [lost-hides](lost-hides.md) | a `hide` that a restore forgot |
+| [witnesses](witnesses.md) | whom a restored island hears before it publishes, and why `resume` waits for every gateway |
 
 ## Links and the federation
 

@@ -1,7 +1,7 @@
 """Input: Earth, of three gateways, is backed up. With its link down it hides hr.earth., and a record is written there. Two gateways lose their
 folders, and all three are restored. The third, whose folder has the order, is not started. The link returns, and Tharsis adopts the new epoch.
 Fault: Tharsis reads a record that was written in the hidden zone after the restore.
-Right: The zone stays on Earth. Nothing leaves until the operator has repeated the order and given `resume`.
+Right: The zone stays on Earth. Nothing leaves until the operator has repeated the order and given `resume`. That is refused unless it excuses the third.
 Promise: G13.
 With --control the third gateway is started too. Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
@@ -74,7 +74,11 @@ with scratch() as f:
         lab.run("link", "up", "earth", "tharsis")
         need(not leaks(), "Tharsis reads a record of the hidden zone before `resume`")
         step(order("earth", "hide", "hr.earth."))
-        lab.resume("earth")
+        if "--control" in sys.argv:
+            lab.resume("earth")
+        else:
+            need("earth-3" in order("earth", "resume", "--all").stderr, "`resume` overtook earth-3")
+            lab.resume("earth", "--all", "--without", "earth-3")
         step(order("earth", *update))
         leaked = leaks()
         need(lab.serial(tharsis, "earth.") > 1000, "no verdict: Tharsis never took the new epoch")

@@ -97,7 +97,7 @@ final class Api {
             island.partials().usage()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
-        new ResumeRoutes(island, gateway.fence(), hidden, gateway::recalled),
+        new ResumeRoutes(island, gateway.fence(), hidden),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access, gateway.refresher()),
         new NameRoutes(island, gateway.fence()),

@@ -2,18 +2,21 @@ package interisland.simulation;
 
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.origin.serial.CeilingCommand;
+import interisland.federation.Federation;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.FeedStatus;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
 /**
  * The operator's last step after a restore. It comes after a drawn time, once every story has
  * repeated the orders that the backup may lack. Until then the island must serve nothing of its
- * own, take no update, and let nothing of its new epoch reach another island.
+ * own, take no update, and let nothing of its new epoch reach another island. That last holds until
+ * it has also heard each island that it has a link with, unless the operator does not wait.
  */
 final class Resumption {
   private static final long LOOK_MS = 50;
@@ -31,6 +34,9 @@ final class Resumption {
     /** Whether every lookup now shows its effect. */
     boolean done;
 
+    /** Whether the operator has said not to wait for the neighbours. */
+    boolean hurried;
+
     Shut(long epoch, long dueAtMs) {
       this.epoch = epoch;
       this.dueAtMs = dueAtMs;
@@ -43,6 +49,9 @@ final class Resumption {
 
   /** The last restore of each island that may still suspect a forgotten first site. */
   private final Map<Site, Shut> doubting = new LinkedHashMap<>();
+
+  /** The last restore of each island that may not have published yet. */
+  private final Map<Site, Shut> unpublished = new LinkedHashMap<>();
 
   Resumption(Trial trial) {
     this.trial = trial;
@@ -58,7 +67,10 @@ final class Resumption {
     Shut state = new Shut(world.now(), world.millis() + waitMs);
     shut.put(site, state);
     doubting.put(site, state);
-    watchDoubt(site, state, waitMs == 0 ? Long.MAX_VALUE : state.dueAtMs + NO_WAIT_AFTER_MS);
+    unpublished.put(site, state);
+    long noWaitAtMs = waitMs == 0 ? Long.MAX_VALUE : state.dueAtMs + NO_WAIT_AFTER_MS;
+    watchDoubt(site, state, noWaitAtMs);
+    watchPublishing(site, state, noWaitAtMs);
   }
 
   /** Whether names that the island's zones lack may miss. */
@@ -86,6 +98,39 @@ final class Resumption {
       trial.referee.expect(
           leader, island.state().propose(new DirectoryCommand.NoFirstSite()), _ -> {});
     }
+  }
+
+  private void watchPublishing(Site site, Shut state, long noWaitAtMs) {
+    if (!state.equals(unpublished.get(site))) {
+      return;
+    }
+    world.outside.schedule(LOOK_MS, () -> watchPublishing(site, state, noWaitAtMs));
+    Machine leader = site.leader().filter(Machine::serves).orElse(null);
+    if (leader == null) {
+      return;
+    }
+    var island = leader.gateway().island();
+    if (!island.suffixes().isPaused()) {
+      unpublished.remove(site);
+      Federation known = island.directory().federation();
+      for (String other : known.islands()) {
+        trial.referee.require(
+            state.hurried
+                || !hasContact(known, site.name(), other)
+                || !hasContact(known, other, site.name())
+                || island.transport().heardAt(other) >= state.epoch,
+            Invariant.RESTORED_STAYS_SHUT,
+            () -> site.name() + " publishes without hearing " + other);
+      }
+    } else if (state.done && world.millis() >= noWaitAtMs) {
+      state.hurried = true;
+      var order = new Resume(List.of(), List.of(), true);
+      trial.referee.expect(leader, island.state().propose(order), _ -> {});
+    }
+  }
+
+  private static boolean hasContact(Federation known, String from, String to) {
+    return known.contacts().stream().anyMatch(it -> it.from().equals(from) && it.to().equals(to));
   }
 
   /** Whether the island's own names may miss. */
@@ -116,7 +161,7 @@ final class Resumption {
       return;
     }
     var island = leader.gateway().island();
-    if (state.ordered && !island.suffixes().isResumeDue()) {
+    if (state.ordered && !island.suffixes().awaitsFirstOrder()) {
       trial.referee.expect(
           leader,
           leader.gateway().fence().readAtLeast(island.state().view().position()),

@@ -13,8 +13,11 @@ public enum AlarmKind {
       "This island was restored, and may have forgotten members of a catalog. Its zones are published once it has them all",
       "[Bring the primary back, or go on without it](../guide/runbooks.md#after-a-restore)"),
   AWAITS_JOINS(
-      "This island was restored, and may have forgotten sites of a fleet. Names that its zones lack miss, and if its backup shows a fleet they are not published",
+      "This island was restored, and may have forgotten sites of a fleet. Names that its zones lack miss, and they are not published",
       "[Bring the named parties in reach, or go on without them](../guide/runbooks.md#resume-a-headquarters)"),
+  AWAITS_NEIGHBOURS(
+      "This island was restored and resumed. Its zones answer here, but are not published until its neighbours have said which ones they saw hidden",
+      "[Bring the named islands in reach, or go on without them](../guide/runbooks.md#publish-after-a-restore)"),
   AWAITS_RESUME(
       "This island was restored, salvaged or rebuilt. Its zones and replicas miss, and its"
           + " overridden names fail",

@@ -185,6 +185,21 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return gossip().joins.isFirstAwaited();
   }
 
+  /** See {@link Witnesses}. */
+  public List<String> witnesses() {
+    return gossip().witnesses.all();
+  }
+
+  /** The witnesses that have not returned their statements since this island began its life. */
+  public List<String> witnessesOwingStatements() {
+    return gossip().witnesses.unheard(gossip()::hasReturnedAll);
+  }
+
+  /** The parties that must be heard before {@link #mayLackSites} ends. */
+  public List<String> unheardOfJoins() {
+    return gossip().unheardOfJoins();
+  }
+
   /** The names directly below which sites may have suffixes that nothing else here shows. */
   public List<Name> areas() {
     Excerpt excerpt = federation().excerpt();
@@ -278,7 +293,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
     Gossip gossip = new Gossip(federationState, notices, replica::epoch);
     loaded = new Rotation(federationState, gossip);
     addresses.reload();
-    gossip.joins.showAlarm(gossip.unheardWitnesses());
+    gossip.joins.showAlarm(gossip.unheardOfJoins());
   }
 
   /** A founding or a restore begins a new life. */
@@ -288,7 +303,7 @@ public final class Directory implements StateModule<DirectoryCommand> {
       gossip().renew(replica.epoch());
     }
     if (mayLackSites()) {
-      List<String> unheard = gossip().unheardWitnesses();
+      List<String> unheard = gossip().unheardOfJoins();
       gossip().joins.showAlarm(unheard);
       if (unheard.isEmpty()) {
         gossip().joins.returned();

@@ -13,14 +13,14 @@ import interisland.federation.Party;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The doubt of a restored island whether it knows every site of a fleet. Sites take headquarters'
  * word that a suffix is nobody's, and a zone list's word that no site's suffix lies below. So such
- * an island gives neither until its <em>witnesses</em> have returned all their statements. An
+ * an island gives neither until those who store joins have returned all their statements. An
  * authority whose backup shows no fleet may have forgotten its <em>first</em> site. It only denies
- * none of its own names, until any neighbour has returned them. The store's owner owns it.
+ * none of its own names, until its {@link Witnesses} have returned theirs. The store's owner owns
+ * it.
  */
 final class ForgottenJoins {
   /** A row that is there while the doubt lasts. It is empty if the backup showed a fleet. */
@@ -33,12 +33,12 @@ final class ForgottenJoins {
   private static final long FRESH_NUMBERS = 1_000_000_000;
 
   private final FederationState directory;
+  private final Witnesses witnesses;
   private boolean awaited;
   private boolean firstAwaited;
-  private @Nullable Federation keepersOf;
-  private List<String> keepers = List.of();
 
-  ForgottenJoins(FederationState directory) {
+  ForgottenJoins(FederationState directory, Witnesses witnesses) {
+    this.witnesses = witnesses;
     this.directory = directory;
     byte[] row = directory.store.get(KEY);
     awaited = row != null && row.length == 0;
@@ -92,8 +92,8 @@ final class ForgottenJoins {
   }
 
   /** Tests whether a party has been given its number since the restore, if that drew a range. */
-  private Predicate<Party> isNewcomer() {
-    long first = firstNumber(directory.store);
+  static Predicate<Party> isNewcomer(Store store) {
+    long first = firstNumber(store);
     return party ->
         first >= LEAST_FRESH_NUMBER
             && party.number() >= first
@@ -110,7 +110,7 @@ final class ForgottenJoins {
       if ((awaited || firstAwaited)
           && known.party(party.name()) == null
           && Statement.Terms.of(party).versionIn(file) == 0
-          && !isNewcomer().test(party)) {
+          && !isNewcomer(directory.store).test(party)) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
             ("a party that joined after this island's backup may have the number %d. Wait until"
@@ -127,7 +127,7 @@ final class ForgottenJoins {
   boolean await(long epoch) {
     long first = LEAST_FRESH_NUMBER + Math.floorMod(epoch, FRESH_NUMBERS);
     directory.store.put(NUMBERS, new ByteWriter().varint(first).toBytes());
-    keepersOf = null;
+    witnesses.restored();
     awaited |= wouldMatter();
     firstAwaited = !awaited && directory.isAuthority(directory.self);
     if (awaited || firstAwaited) {
@@ -136,42 +136,28 @@ final class ForgottenJoins {
     return awaited || firstAwaited;
   }
 
-  /** The neighbours that must still return their statements. A newcomer has none to return. */
+  /** The parties that must still return their statements. A newcomer has none to return. */
   List<String> unheard(Collection<String> all, Predicate<String> heard) {
-    List<String> newcomers =
-        directory.federation().parties().stream().filter(isNewcomer()).map(Party::name).toList();
-    List<String> neighbours = all.stream().filter(name -> !newcomers.contains(name)).toList();
     if (firstAwaited) {
-      return neighbours.stream().anyMatch(heard) ? List.of() : List.copyOf(neighbours);
+      return witnesses.unheard(heard);
     }
-    return witnesses(neighbours).stream().filter(heard.negate()).toList();
+    List<String> newcomers =
+        directory.federation().parties().stream()
+            .filter(isNewcomer(directory.store))
+            .map(Party::name)
+            .toList();
+    List<String> neighbours = all.stream().filter(name -> !newcomers.contains(name)).toList();
+    return storing(neighbours).stream().filter(heard.negate()).toList();
   }
 
   /** Any one of these may have been out of reach at a join, so all must be heard. */
-  private List<String> witnesses(Collection<String> neighbours) {
-    if (directory.isAuthority(directory.self)) {
-      List<String> near = keepers().stream().filter(neighbours::contains).toList();
-      if (!near.isEmpty()) {
-        return near;
-      }
+  private List<String> storing(Collection<String> neighbours) {
+    List<String> near = witnesses.keepers().stream().filter(neighbours::contains).toList();
+    if (!near.isEmpty()) {
+      return near;
     }
     List<String> authorities = neighbours.stream().filter(directory::isAuthority).toList();
     return authorities.isEmpty() ? List.copyOf(neighbours) : authorities;
-  }
-
-  /** The sites that would store joins if no newcomer had taken their place. */
-  @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
-  private List<String> keepers() {
-    Federation known = directory.federation();
-    if (keepersOf != known) {
-      keepersOf = known;
-      List<Party> earlier = known.parties().stream().filter(isNewcomer().negate()).toList();
-      keepers =
-          new FleetIndex(
-                  Amendments.inForce(new Federation(earlier, known.contacts())), directory.self)
-              .keepers;
-    }
-    return keepers;
   }
 
   /** Ends the doubt, and tells the sites what it held back. */
@@ -191,7 +177,7 @@ final class ForgottenJoins {
       directory.alarms.raise(
           AlarmKind.AWAITS_JOINS,
           directory.self,
-          ("a first site may have joined after this island's backup, so names that its zones lack miss until one of %s is heard."
+          ("a first site may have joined after this island's backup, so names that its zones lack miss until it has heard from %s."
                   + " If none has joined, run `interisland resume --all --no-wait`")
               .formatted(unheard));
     } else {

@@ -16,9 +16,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Routes;
 import interisland.federation.trust.Keyring;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +66,7 @@ final class Gossip {
   private static final long MAX_STRIDE = 1 << 24;
 
   final Wishes wishes;
+  final Witnesses witnesses;
   final ForgottenJoins joins;
   private final FederationState federationState;
   private final Briefings briefings;
@@ -102,7 +101,8 @@ final class Gossip {
     this.chance = chance;
     briefings = federationState.briefings;
     wishes = new Wishes(federationState);
-    joins = new ForgottenJoins(federationState);
+    witnesses = new Witnesses(federationState);
+    joins = new ForgottenJoins(federationState, witnesses);
     this.notices = notices;
     batches = new Batches(federationState.store);
     byte[] saved = federationState.store.get(LIFE);
@@ -166,11 +166,15 @@ final class Gossip {
     return List.copyOf(behind());
   }
 
-  /** The neighbours that may know of joins which this island has forgotten. */
-  List<String> unheardWitnesses() {
+  /** The parties that may know of joins which this island has forgotten. */
+  List<String> unheardOfJoins() {
     return joins.areAwaited() || joins.isFirstAwaited()
-        ? joins.unheard(neighbours(), it -> peer(it).hasReturnedAll())
+        ? joins.unheard(neighbours(), this::hasReturnedAll)
         : List.of();
+  }
+
+  boolean hasReturnedAll(String neighbour) {
+    return peer(neighbour).hasReturnedAll();
   }
 
   private NavigableSet<String> behind() {
@@ -556,15 +560,8 @@ final class Gossip {
     if (!topology.equals(indexed)) {
       indexed = topology;
       behindAt = GossipState.NOTHING;
-      neighbours = new TreeSet<>();
-      Set<String> seen = new HashSet<>(List.of(federationState.self));
-      for (Deque<String> open = new ArrayDeque<>(seen); !open.isEmpty(); ) {
-        for (String next : topology.routes().plan().neighbours(open.remove())) {
-          if (seen.add(next)) {
-            (topology.party(next).kind() == Party.Kind.AGENT ? open : neighbours).add(next);
-          }
-        }
-      }
+      neighbours =
+          new TreeSet<>(Witnesses.beyond(topology, federationState.self, Party.Kind.AGENT::equals));
       Stream<String> strays = peers.values().stream().filter(it -> it.strayed).map(it -> it.name);
       Stream.of(briefings.served(), Stream.ofNullable(wishes.authority()), strays)
           .flatMap(names -> names)

@@ -1,6 +1,7 @@
 package interisland.node.admin;
 
 import interisland.base.health.Refusal;
+import interisland.cluster.log.Member;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -14,6 +15,7 @@ import interisland.node.gateway.Island;
 import interisland.origin.serial.CeilingCommand;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.suffixes.Resume;
+import interisland.origin.suffixes.Tellers;
 import interisland.origin.zones.LastUpdates;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
@@ -22,11 +24,11 @@ import interisland.serve.http.Router;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Overrides;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Shows what a restored island would serve and publish, and lets it. */
@@ -38,6 +40,8 @@ public final class ResumeRoutes implements RouteGroup {
    * @param awaitsFirstSite whether absent names miss, since a first site may be forgotten
    * @param leftOut those of the suffixes that only their own name resumes
    * @param answering those of the suffixes that answer here, and wait only to be published
+   * @param unheard the parties that publishing would wait for
+   * @param untold the gateways that have yet to tell what their replaced folders knew
    * @param primaries the zones and catalogs that would be followed again
    * @param overrides the overriding records that would be served again
    * @param secondaries the servers that would be notified again, or admitted without a key
@@ -49,6 +53,8 @@ public final class ResumeRoutes implements RouteGroup {
       List<Name> suffixes,
       List<Name> leftOut,
       List<Name> answering,
+      List<String> unheard,
+      List<String> untold,
       List<OwnZone> zones,
       List<ZonePattern> hidden,
       List<Exposure> exposed,
@@ -68,21 +74,21 @@ public final class ResumeRoutes implements RouteGroup {
 
   record Primary(Name zone, String primary, boolean catalog) {}
 
+  private static final Duration LOOK = Duration.ofMillis(100);
+
+  /** How long an order waits for a gateway that may be starting. The list is wanted sooner. */
+  private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration LIST_PATIENCE = Duration.ofSeconds(2);
+
   private final Island island;
   private final Orders orders;
   private final List<ZonePattern> configured;
-  private final Supplier<CompletableFuture<?>> recalled;
 
   /**
    * @param configured the patterns that this gateway's config hid when it started
-   * @param recalled ends once the island knows what this gateway's replaced folder knew
    */
-  public ResumeRoutes(
-      Island island,
-      Views views,
-      List<ZonePattern> configured,
-      Supplier<CompletableFuture<?>> recalled) {
-    this.recalled = recalled;
+  public ResumeRoutes(Island island, Views views, List<ZonePattern> configured) {
     this.configured = configured;
     this.island = island;
     orders = new Orders(island.state(), views);
@@ -91,12 +97,13 @@ public final class ResumeRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get("/v1/admin/resume", this::show);
-    router.post("/v1/admin/resume", this::resume, "all", "suffixes", "except", "no_wait");
+    router.post(
+        "/v1/admin/resume", this::resume, "all", "suffixes", "except", "no_wait", "without");
   }
 
   private void show(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    var _ = Call.await(recalled.get());
+    var _ = awaitMembers(List.of(), LIST_PATIENCE);
     call.json(200, orders.read(this::waiting));
   }
 
@@ -107,7 +114,7 @@ public final class ResumeRoutes implements RouteGroup {
       throw new Refusal(
           Refusal.Reason.INVALID, "either name the suffixes to resume, or resume all of them");
     }
-    var _ = Call.await(recalled.get());
+    requireMembers(items(call, "without"));
     // A gateway that has only just started may not have carried out its config yet.
     List<ZonePattern> lost =
         orders.read(() -> configured.stream().filter(island.feeds()::mayHaveLostHide).toList());
@@ -131,14 +138,61 @@ public final class ResumeRoutes implements RouteGroup {
             orders.read(island.suffixes()::awaiting),
             "awaits_first_site",
             orders.read(island.directory()::awaitsFirstSite),
+            "answering",
+            orders.read(this::answering),
+            "unheard",
+            orders.read(this::unheard),
             "deferred",
             orders.read(() -> island.suffixes().isDeferred(order))));
   }
 
+  /**
+   * Refuses while a gateway has yet to tell what its replaced folder knew, unless it is excused.
+   */
+  private void requireMembers(List<String> excused) {
+    List<String> members =
+        orders.read(() -> island.state().view().voters().stream().map(Member::name).toList());
+    if (!members.containsAll(excused)) {
+      throw new Refusal(
+          Refusal.Reason.NOT_FOUND,
+          "--without takes only this island's gateways, which are " + members);
+    }
+    List<String> untold = awaitMembers(excused, ORDER_PATIENCE);
+    if (!untold.isEmpty()) {
+      throw new Refusal(
+          Refusal.Reason.UNAVAILABLE,
+          ("%s must first tell the island of any `hide`, move or serial that only a replaced data folder knew."
+                  + " Start every gateway, and give the order again. If one cannot run, add `--without %s`")
+              .formatted(untold, String.join(",", untold)));
+    }
+  }
+
+  /** Waits a little for the gateways that have yet to tell, and gives those that still have to. */
+  private List<String> awaitMembers(List<String> excused, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (true) {
+      List<String> untold =
+          orders.read(this::untold).stream().filter(name -> !excused.contains(name)).toList();
+      if (untold.isEmpty() || System.nanoTime() - deadline > 0) {
+        return untold;
+      }
+      LockSupport.parkNanos(LOOK.toNanos());
+    }
+  }
+
+  private List<String> untold() {
+    return island.suffixes().isResumeDue()
+        ? new Tellers(island.state()).untold(island.state().view().voters())
+        : List.of();
+  }
+
   private static List<Name> names(Call call, String parameter) {
+    return items(call, parameter).stream().map(Name::of).toList();
+  }
+
+  private static List<String> items(Call call, String parameter) {
     return call.parameter(parameter).stream()
         .flatMap(list -> Stream.of(list.split(",", -1)))
-        .map(Name::of)
         .toList();
   }
 
@@ -172,7 +226,9 @@ public final class ResumeRoutes implements RouteGroup {
         island.directory().awaitsFirstSite(),
         suffixes.awaiting(),
         suffixes.leftOut(),
-        suffixes.awaiting().stream().filter(name -> !suffixes.awaitsOrder(name)).toList(),
+        answering(),
+        unheard(),
+        untold(),
         zones,
         hidden,
         Exposure.of(island, hidden),
@@ -182,6 +238,21 @@ public final class ResumeRoutes implements RouteGroup {
         Overrides.all(island.state().zones().snapshot()).map(Rr::toString).toList(),
         island.feeds().status().patterns(),
         parties());
+  }
+
+  private List<Name> answering() {
+    OwnSuffixes suffixes = island.suffixes();
+    return suffixes.awaiting().stream().filter(name -> !suffixes.awaitsOrder(name)).toList();
+  }
+
+  private List<String> unheard() {
+    return Stream.concat(
+            island.feeds().unheardWitnesses().stream(),
+            island.directory().unheardOfJoins().stream())
+        .filter(_ -> island.suffixes().isResumeDue() || island.directory().mayLackSites())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private List<Resolver> resolvers() {

@@ -80,7 +80,6 @@ public final class Gateway {
   private final Fence fence;
   private final FencedReaders readers;
   private final Island island;
-  private volatile CompletableFuture<?> recalled = CompletableFuture.completedFuture(true);
   private final Updater updater;
   private final Journal journal;
   private final TicketIssuer desk;
@@ -241,18 +240,16 @@ public final class Gateway {
     return fence;
   }
 
-  /** Tells the island, once this gateway has joined it, what the folders of its last life knew. */
+  /**
+   * Tells the island, once this gateway has joined it, what the folders of its last life knew, and
+   * then that this was all.
+   */
   public CompletableFuture<?> recall(List<Recollection> folders) {
+    CompletableFuture<?> told = cluster().joined();
     for (Recollection folder : folders) {
-      CompletableFuture<?> earlier = recalled;
-      recalled = cluster().joined().thenCompose(_ -> earlier).thenCompose(_ -> folder.tell(island));
+      told = told.thenCompose(_ -> folder.tell(island));
     }
-    return recalled();
-  }
-
-  /** Ends once the island has heard all of {@link #recall}. */
-  public CompletableFuture<?> recalled() {
-    return recalled.copy();
+    return told.thenCompose(_ -> Recollection.finish(island, identity.self().name()));
   }
 
   public Island island() {

@@ -9,12 +9,14 @@ import interisland.origin.serial.LastShown;
 import interisland.origin.serial.PrimarySerials;
 import interisland.origin.serial.ShownCommand;
 import interisland.origin.suffixes.SuffixCommand;
+import interisland.origin.suffixes.Tellers;
 import interisland.replication.feed.model.FeedCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,21 +79,37 @@ public record Recollection(
 
   /** Ends once the island has heard all of it, however long that takes. Any thread may call. */
   CompletableFuture<?> tell(Island island) {
+    return until(island, () -> tellHeir(island));
+  }
+
+  /** Likewise tells the island that a gateway has nothing more to tell. */
+  static CompletableFuture<?> finish(Island island, String member) {
+    return until(
+        island,
+        () ->
+            new Tellers(island.state()).hasTold(member)
+                ? CompletableFuture.completedFuture(true)
+                : island.state().propose(new SuffixCommand.Told(member)));
+  }
+
+  /** Repeats an attempt on the state loop until it succeeds. */
+  private static CompletableFuture<?> until(Island island, Supplier<CompletableFuture<?>> attempt) {
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
-    tellUntil(island, heard);
+    island.state().loop().execute(() -> repeat(island, attempt, heard));
     return heard;
   }
 
-  private void tellUntil(Island island, CompletableFuture<Boolean> heard) {
+  private static void repeat(
+      Island island, Supplier<CompletableFuture<?>> attempt, CompletableFuture<Boolean> heard) {
     var _ =
-        CompletableFuture.completedFuture(island)
-            .thenComposeAsync(this::tellHeir, island.state().loop())
+        attempt
+            .get()
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
                     heard.complete(true);
                   } else {
-                    island.state().loop().schedule(RETRY_MS, () -> tellUntil(island, heard));
+                    island.state().loop().schedule(RETRY_MS, () -> repeat(island, attempt, heard));
                   }
                 },
                 island.state().loop());

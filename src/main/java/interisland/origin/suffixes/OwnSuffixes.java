@@ -48,6 +48,14 @@ import org.jspecify.annotations.Nullable;
  * frees.
  */
 public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuard.Waits {
+  /** The other islands that may know of a {@code hide} which a restore has forgotten. */
+  public interface Witnesses {
+    boolean areAllHeard();
+
+    /** Names are about to leave, so what has been heard so far must be hidden now. */
+    void settle();
+  }
+
   /** All that is stored, but for the outdated zones. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   static final class State {
@@ -86,7 +94,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     NavigableSet<Name> holdingList = new TreeSet<>();
 
-    /** What is resumed, and left out. It leaves once the island has its forgotten joins back. */
+    /** What is resumed, and left out. It leaves once the joins are back and the witnesses heard. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     @Nullable Switches ordered;
 
@@ -103,6 +111,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
   private final BooleanSupplier awaitsJoins;
   private final NavigableSet<Name> outdated = new TreeSet<>();
   private final LocalApexes local;
+  private @Nullable Witnesses witnesses;
   private State state = new State();
 
   /** Follows from the state, and is kept for other threads. */
@@ -146,6 +155,11 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
         });
   }
 
+  /** Has publishing wait for these after a restore. */
+  public void connect(Witnesses others) {
+    witnesses = others;
+  }
+
   public LocalApexes local() {
     return local;
   }
@@ -171,9 +185,18 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return state.paused || !awaiting().isEmpty();
   }
 
-  /** Whether an order that has been taken waits for forgotten joins. */
+  /** Whether an order has been taken, and its names wait to be published. */
+  public boolean hasSavedOrder() {
+    return state.ordered != null;
+  }
+
+  /** Whether the names of this order, which has been taken, wait to be published. */
   public boolean isDeferred(Resume order) {
-    return state.ordered != null && !order.noWait();
+    return hasSavedOrder() && !order.noWait();
+  }
+
+  private boolean mustDefer() {
+    return awaitsJoins.getAsBoolean() || (witnesses != null && !witnesses.areAllHeard());
   }
 
   /** Whether the island may have forgotten orders about this name. */
@@ -181,7 +204,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return state.paused || state.awaiting.isOn(name);
   }
 
-  /** As {@link #awaitsResume}, but an order that waits for forgotten joins counts already. */
+  /** As {@link #awaitsResume}, but an order that waits to be published counts already. */
   public boolean awaitsOrder(Name name) {
     Boolean resumed = state.ordered == null ? null : state.ordered.setting(name);
     if (resumed != null) {
@@ -370,6 +393,9 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     state.closed.set(suffix, closed || state.restored, all());
     state.awaiting.set(suffix, false, all());
     state.leftOut.remove(suffix);
+    if (state.ordered != null) {
+      state.ordered.put(suffix, true);
+    }
     state.holdingList.remove(suffix);
     save();
     barZones();
@@ -443,6 +469,10 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
       case Resume order -> take(order);
       case SuffixCommand.Left left -> leaveOut(left.generations());
       case SuffixCommand.CloseAll _ -> closeAll();
+      case SuffixCommand.Told(String member) -> {
+        new Tellers(replica).told(member);
+        yield List.of();
+      }
     };
   }
 
@@ -517,14 +547,14 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
       order.except().forEach(name -> ordered.put(name, false));
       state.unnamed.removeIf(
           name -> order.suffixes().contains(name) || !ordered.on().contains(name));
-      if (awaitsJoins.getAsBoolean() && !order.noWait()) {
+      if (!order.noWait() && mustDefer()) {
         state.ordered = ordered;
         save();
         outdateLostZones();
         barZones();
         return List.of();
       }
-      // What only an earlier order named goes on answering here, and waiting for the joins.
+      // What only an earlier order named goes on answering here, and waiting to be published.
       Switches atOnce = new Switches(new TreeSet<>(ordered.on()), new TreeSet<>(ordered.off()));
       earlier.forEach(name -> atOnce.put(name, false));
       resume(atOnce, earlier.isEmpty() ? null : ordered);
@@ -533,6 +563,9 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
   }
 
   private void resume(Switches ordered, @Nullable Switches deferred) {
+    if (witnesses != null) {
+      witnesses.settle();
+    }
     outdateLostZones();
     Stream.concat(awaiting().stream(), ordered.off().stream())
         .forEach(name -> state.awaiting.put(name, true));
@@ -563,7 +596,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
   @Override
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
   public void finishEntry() {
-    if (state.ordered != null && !awaitsJoins.getAsBoolean()) {
+    if (state.ordered != null && !mustDefer()) {
       resume(state.ordered, null);
     }
     if (state.version != 0

@@ -10,8 +10,8 @@ import java.util.List;
  * @param suffixes those that are still this island's. If there are none, all that wait and that no
  *     earlier order has left out
  * @param except the suffixes or zones among them that go on waiting, as they have moved away
- * @param noWait the operator's word that the island has forgotten no site, but for those whose
- *     suffixes are in {@code except}
+ * @param noWait the operator's word that the island has forgotten no {@code hide}, and no site but
+ *     for those whose suffixes are in {@code except}
  */
 public record Resume(List<Name> suffixes, List<Name> except, boolean noWait)
     implements SuffixCommand {

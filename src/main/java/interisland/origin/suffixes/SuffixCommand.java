@@ -9,7 +9,7 @@ import java.util.SortedMap;
 /** What the log carries for {@link OwnSuffixes}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface SuffixCommand extends Command<List<Name>>
-    permits Resume, SuffixCommand.Left, SuffixCommand.CloseAll {
+    permits Resume, SuffixCommand.Left, SuffixCommand.CloseAll, SuffixCommand.Told {
   /**
    * The suffixes that were not this island's in a data folder which a restore replaced, each with
    * the generation of its deed. It gives those that are now left out of an order to resume all.
@@ -22,4 +22,7 @@ public sealed interface SuffixCommand extends Command<List<Name>>
    * resumed.
    */
   record CloseAll() implements SuffixCommand {}
+
+  /** A gateway has no more to tell: see {@link Tellers}. It gives nothing. */
+  record Told(String member) implements SuffixCommand {}
 }

@@ -201,6 +201,7 @@ final class FeedFounding {
     registry.settings.serialsHeard = new TreeSet<>();
     registry.settings.published.clear(); // a pattern may have been hidden again since the backup
     registry.settings.hidesHeard.clear();
+    registry.settings.witnessesAsked.clear();
     for (Feed feed : registry.all()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

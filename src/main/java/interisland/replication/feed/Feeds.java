@@ -92,6 +92,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   private final Publisher publisher;
   private final Ancestry ancestry;
   private final Hiding hiding;
+  private final Hearing hearing;
   private final FeedReceiver receiver;
   private final Inbox inbox;
   private final Reporter reporter;
@@ -125,6 +126,8 @@ public final class Feeds implements StateModule<FeedCommand> {
             this::partings);
     ancestry = new Ancestry(this::registry, publisher);
     hiding = new Hiding(context, this::registry, publisher, broadcast::hidingChanged);
+    hearing = new Hearing(context, this::registry, hiding);
+    suffixes.connect(hearing);
     BulletinReceiver bulletins =
         new BulletinReceiver(context, heartbeats, () -> registry().claims.reviewSoon());
     receiver = new FeedReceiver(context, replicas, branches, bulletins);
@@ -140,7 +143,7 @@ public final class Feeds implements StateModule<FeedCommand> {
             branches,
             inbox,
             handover,
-            hiding,
+            hearing,
             broadcast);
     orders = new FeedOrders(context, this::registry, replicas);
     rooms = new MemberRooms(context, NameRoom.OWN);
@@ -467,6 +470,11 @@ public final class Feeds implements StateModule<FeedCommand> {
     return !apex.isWildcard() && registry().settings.hidden.contains(new ZonePattern(apex));
   }
 
+  /** See {@link Hearing#unheard}. */
+  public List<String> unheardWitnesses() {
+    return hearing.unheard();
+  }
+
   /** See {@link Registry#mayHaveLostHide}. */
   public boolean mayHaveLostHide(ZonePattern pattern) {
     return registry().mayHaveLostHide(pattern);
@@ -716,6 +724,7 @@ public final class Feeds implements StateModule<FeedCommand> {
 
   @Override
   public void finishEntry() {
+    hearing.review();
     followDeeds();
     publisher.finishEntry(registry().own());
     hiding.followSuffixes();
@@ -758,6 +767,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     loaded.notePlan();
     publisher.reload();
     leader.reload();
+    hearing.showAlarm();
   }
 
   @Override

@@ -1,13 +1,11 @@
 package interisland.replication.feed;
 
-import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
-import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Retirement;
@@ -52,7 +50,7 @@ final class Sessions implements Transport.Reader {
   private final Branches branches;
   private final Inbox inbox;
   private final Handover handover;
-  private final Hiding hiding;
+  private final Hearing hearing;
   private final FeedListener listener;
 
   Sessions(
@@ -63,7 +61,7 @@ final class Sessions implements Transport.Reader {
       Branches branches,
       Inbox inbox,
       Handover handover,
-      Hiding hiding,
+      Hearing hearing,
       FeedListener listener) {
     this.context = context;
     this.registry = registry;
@@ -72,7 +70,7 @@ final class Sessions implements Transport.Reader {
     this.branches = branches;
     this.inbox = inbox;
     this.handover = handover;
-    this.hiding = hiding;
+    this.hearing = hearing;
     this.listener = listener;
   }
 
@@ -95,6 +93,7 @@ final class Sessions implements Transport.Reader {
    */
   @Override
   public void discarded(String from) {
+    hearing.askAgain(from);
     rejectAll(from);
     for (Feed feed : registry.get().all()) {
       FeedSubscriber subscriber = feed.subscribers.get(from);
@@ -232,10 +231,10 @@ final class Sessions implements Transport.Reader {
       case Control.Withdrawn hidden -> forgotten().withdraw(from, hidden.apexes());
       case Control.Hid hid -> lostHides().note(from, hid);
       case Control.Dropped question -> lostHides().answer(from, question);
-      case Control.SawHidden report ->
-          hideAgain(from, lostHides().among(from, report).stream().map(ZonePattern::new).toList());
+      case Control.SawHidden report -> hearing.hear(from, () -> lostHides().hear(from, report));
       case Control.KeepSealed keep -> sealedHides().keep(from, keep.sealed());
-      case Control.KeptSealed kept -> hideAgain(from, sealedHides().open(from, kept.sealed()));
+      case Control.KeptSealed kept ->
+          hearing.hear(from, () -> sealedHides().hear(from, kept.sealed()));
       case Control.Doubted question -> doubts().answer(from, question);
       case Control.Judged answer -> doubts().hear(from, answer);
       case Control.AskTails question -> new Partings(context, registry.get()).asked(from, question);
@@ -249,6 +248,7 @@ final class Sessions implements Transport.Reader {
       case Control.Needed answer -> registry.get().own().givers.hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
+      case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->
           registry.get().all().stream()
               .filter(feed -> feed.session.isWith(from))
@@ -264,6 +264,8 @@ final class Sessions implements Transport.Reader {
 
   @Override
   public void restarted(String island) {
+    sealedHides().giveBack(island);
+    hearing.askAgain(island);
     for (Feed feed : registry.get().all()) {
       if (feed.session.isWith(island)) {
         feed.endSession();
@@ -287,6 +289,7 @@ final class Sessions implements Transport.Reader {
 
   /** See {@link Feeds#endSessions}. */
   void endAll() {
+    registry.get().settings.witnessesAsked.clear();
     for (Feed feed : registry.get().all()) {
       if (!feed.own) {
         feed.endSession();
@@ -320,17 +323,6 @@ final class Sessions implements Transport.Reader {
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       listener.formedAgain();
-    }
-  }
-
-  private void hideAgain(String from, List<ZonePattern> lost) {
-    if (!lost.isEmpty()) {
-      LOG.warn(
-          "{} saw {} zone(s) or pattern(s) hidden, such as {}; they stay here until `publish`",
-          from,
-          lost.size(),
-          lost.getFirst());
-      hiding.hideAgain(lost);
     }
   }
 

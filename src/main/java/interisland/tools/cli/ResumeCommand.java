@@ -39,9 +39,16 @@ final class ResumeCommand extends Order {
   @Option(
       names = "--no-wait",
       description =
-          "Do not wait for the sites that joined after the backup: `party list` lacks none, or"
-              + " --except names their suffixes.")
+          "Publish without waiting for the neighbours. You vouch that no `hide` is missing, and no"
+              + " site but those whose suffixes --except names.")
   private boolean noWait;
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "GATEWAY",
+      description = "A gateway that cannot run. Go on without what its replaced data folder knew.")
+  private List<String> without = new ArrayList<>();
 
   @Override
   JsonNode send() throws IOException {
@@ -56,11 +63,13 @@ final class ResumeCommand extends Order {
             "except",
             joined(except),
             "no_wait",
-            noWait ? true : null);
+            noWait ? true : null,
+            "without",
+            joined(without));
   }
 
   private boolean onlyLists() {
-    return !all && suffixes.isEmpty() && except.isEmpty() && !noWait;
+    return !all && suffixes.isEmpty() && except.isEmpty() && !noWait && without.isEmpty();
   }
 
   private static @Nullable String joined(List<String> names) {
@@ -74,8 +83,8 @@ final class ResumeCommand extends Order {
           %s
 
           A first site may have joined after the backup. So names that this island's zones lack get
-          SERVFAIL, which can stop a host's search list, until a neighbour is heard. If no site has
-          joined, end that with `interisland resume --all --no-wait`."""
+          SERVFAIL, which can stop a host's search list, until the neighbours are heard. If no site has
+          joined, and no `hide` is missing, end that with `interisland resume --all --no-wait`."""
             .formatted(describeSuffixes(result))
         : describeSuffixes(result);
   }
@@ -83,9 +92,16 @@ final class ResumeCommand extends Order {
   private String describeSuffixes(JsonNode result) {
     if (result.path("deferred").asBoolean()) {
       return """
-          The order is saved, and the zones answer here. They are published once this island has heard
-          which sites joined after its backup; `interisland status` says whom it waits for. If
-          `interisland party list` lacks no site, you can give the order again with --no-wait.""";
+          Resumed here: %s
+          Still waiting: %s
+
+          The order is saved. The zones answer here, and are published once this island has heard
+          from: %s. They may know of a `hide` or a site that came after the backup. If none is
+          missing from `interisland resume`, you can give the order again with --no-wait."""
+          .formatted(
+              list(result.path("answering")),
+              unordered(result, "waiting"),
+              list(result.path("unheard")));
     }
     if (!onlyLists()) {
       return "Resumed: %s\nStill waiting: %s"
@@ -141,12 +157,21 @@ final class ResumeCommand extends Order {
 
   private static String waiting(JsonNode result) {
     JsonNode answering = result.path("answering");
-    List<JsonNode> rest = new ArrayList<>(result.path("suffixes").valueStream().toList());
-    answering.forEach(rest::remove);
-    return list(Json.MAPPER.valueToTree(rest))
-        + (answering.isEmpty()
+    JsonNode unheard = result.path("unheard");
+    JsonNode untold = result.path("untold");
+    return unordered(result, "suffixes")
+        + (answering.isEmpty() ? "" : "\nResumed here, and not yet published: " + list(answering))
+        + (unheard.isEmpty() ? "" : "\nPublishing waits to hear from: " + list(unheard))
+        + (untold.isEmpty()
             ? ""
-            : "\nResumed here, and published once `awaits-joins` has cleared: " + list(answering));
+            : "\nStart these gateways first, as they may know more: " + list(untold));
+  }
+
+  /** The suffixes in a field, without those that answer already. */
+  private static String unordered(JsonNode result, String field) {
+    List<JsonNode> rest = new ArrayList<>(result.path(field).valueStream().toList());
+    result.path("answering").forEach(rest::remove);
+    return list(Json.MAPPER.valueToTree(rest));
   }
 
   private static String copied(JsonNode secondary) {

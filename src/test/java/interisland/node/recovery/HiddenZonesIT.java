@@ -1,5 +1,6 @@
 package interisland.node.recovery;
 
+import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
@@ -9,6 +10,7 @@ import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,40 @@ class HiddenZonesIT {
       drill.add(NODE, "after.earth.");
       drill.await("tharsis-1", "after.earth.", "ok");
       assertThat(drill.outcome("tharsis-1", FILMS)).isEqualTo("referral");
+    }
+  }
+
+  @Test
+  void resumeWaitsForTheGatewayWhoseFolderAloneKnewOfAHide() throws Exception {
+    try (Drill drill = Drill.alone("hidden-in-one-folder", 3)) {
+      RunningLab lab = drill.lab();
+      Path backup = drill.file("backup");
+      lab.command("backup", backup, "--island=earth").ok();
+      lab.command("hide", "crew.earth.", "--island=earth-3").ok();
+      drill.kill(NODE, "earth-2", "earth-3");
+      Stream.of(NODE, "earth-2").map(drill::data).forEach(Folders::delete);
+      long epoch =
+          Shell.interisland(
+                  "restore", backup, drill.config(NODE), drill.config("earth-2"), "--json")
+              .json()
+              .path("epoch")
+              .asLong();
+      Shell.interisland("restore", backup, drill.config("earth-3"), "--replace", "--epoch", epoch)
+          .ok();
+      drill.start(NODE, "earth-2");
+
+      eventually(
+          () ->
+              assertThat(lab.command("resume", "--island=earth-1").ok())
+                  .containsPattern("Start these gateways first.*: earth-3\n"));
+      assertThat(lab.command("resume", "--all", "--no-wait", "--island=earth-1").err())
+          .contains("--without earth-3");
+      assertThat(lab.command("resume", "--all", "--without=earth-4", "--island=earth-1").err())
+          .contains("only this island's gateways");
+
+      drill.start("earth-3");
+      lab.resume("earth");
+      assertThat(hidden(drill, NODE)).contains("crew.earth.");
     }
   }
 

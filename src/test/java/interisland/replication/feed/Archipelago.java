@@ -397,10 +397,10 @@ public final class Archipelago {
       return replica.copyMemory(emptyFolder);
     }
 
-    /** Becomes what a restore from a backup of this moment would be, and is resumed. */
+    /** Becomes what a restore from a backup of this moment would be, and publishes at once. */
     void restore() {
       restoreClosed();
-      order(Resume.ALL);
+      order(new Resume(List.of(), List.of(), true));
     }
 
     void restoreClosed() {

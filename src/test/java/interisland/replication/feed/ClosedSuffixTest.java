@@ -256,7 +256,9 @@ class ClosedSuffixTest {
     earth.restoreClosed();
     earth.order(new Resume(List.of(), List.of(BASE)));
 
-    earth.restore();
+    earth.restoreClosed();
+    earth.order(Resume.ALL);
+    sea.run(5000);
 
     assertThat(earth.suffixes.awaiting()).containsExactly(BASE);
     assertThat(earth.order(new Resume(List.of(BASE), List.of()))).containsExactly(BASE);

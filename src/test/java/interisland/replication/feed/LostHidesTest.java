@@ -281,9 +281,8 @@ class LostHidesTest {
   }
 
   @Test
-  @KnownBug("outdated-hide-heard-first")
   void norDoesItIfItIsHeardFirst() {
-    returnAfterPublish(true, "outdated-hide-heard-first");
+    returnAfterPublish(true, "the ship was heard first");
   }
 
   private void returnAfterPublish(boolean shipFirst, String description) {

@@ -97,7 +97,7 @@ class MovedResolverTest {
     luna.order(new OutsideCommand.Preload(List.of(name)));
     ask(name);
     assertThat(atMars(name)).isEqualTo(Status.MISS);
-    luna.order(Resume.ALL);
+    luna.order(new Resume(List.of(), List.of(), true)); // Earth is not heard
     sea.run(70_000);
     assertThat(atMars(name)).isEqualTo(Status.OK);
   }

@@ -13,4 +13,14 @@ class ResumeCommandTest {
     assertThat(new ResumeCommand().describe(Json.MAPPER.readTree("{}")))
         .isEqualTo("Nothing waits for `resume`.");
   }
+
+  @Test
+  void aSavedOrderNamesWhomPublishingWaitsFor() {
+    String reply =
+        """
+        {"deferred": true, "answering": ["earth."], "waiting": ["earth.", "yard."], "unheard": ["luna"]}""";
+
+    assertThat(new ResumeCommand().describe(Json.MAPPER.readTree(reply)))
+        .contains("Resumed here: earth.\nStill waiting: yard.\n", "from: luna.", "--no-wait");
+  }
 }

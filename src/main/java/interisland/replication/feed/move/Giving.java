@@ -69,9 +69,15 @@ public record Giving(Context context, Registry registry) {
 
   private boolean isSureOf(Name suffix) {
     OwnSuffixes suffixes = context.suffixes();
-    return !suffixes.awaitsResume(suffix)
-        && suffixes.awaiting().stream().noneMatch(goesWith(suffix))
-        && currentZones(goesWith(suffix)).stream().noneMatch(OwnSerials::awaitsPrimary);
+    List<Zone> leaving = currentZones(goesWith(suffix));
+    // A forgotten hide cannot concern a suffix that has no zone, such as a new site's.
+    Predicate<Name> inDoubt =
+        leaving.isEmpty() && !context.directory().awaitsJoins()
+            ? suffixes::awaitsOrder
+            : suffixes::awaitsResume;
+    return !inDoubt.test(suffix)
+        && suffixes.awaiting().stream().filter(goesWith(suffix)).noneMatch(inDoubt)
+        && leaving.stream().noneMatch(OwnSerials::awaitsPrimary);
   }
 
   /**

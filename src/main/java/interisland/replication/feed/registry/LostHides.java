@@ -4,7 +4,6 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.dns.Name;
-import interisland.dns.ZonePattern;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
@@ -124,7 +123,6 @@ public record LostHides(Context context, Registry registry) {
 
   /** At a subscriber: tells an origin that has begun anew what it hid, and has not listed since. */
   public void report(Feed feed) {
-    new SealedHides(context, registry).giveBack(feed.origin);
     List<Control.HiddenZone> hidden = new ArrayList<>();
     byte[] table = FeedTable.LAST_NUMBERS.key(feed.origin).toBytes();
     Page.walk(
@@ -183,23 +181,12 @@ public record LostHides(Context context, Registry registry) {
     new SealedHides(context, registry).send(List.of(island));
   }
 
-  /** At the origin: the zones of a report that must be hidden again. */
-  public List<Name> among(String island, Control.SawHidden report) {
-    Registry.Settings settings = registry.settings;
-    if (!settings.awaitsHidesOf(island)) {
-      return List.of();
+  /** At the origin: collects the zones of a report. */
+  public void hear(String island, Control.SawHidden report) {
+    if (registry.settings.awaitsHidesOf(island)) {
+      context.spendOnZones(report.zones().size());
+      report.zones().forEach(new RecalledHides(context, registry)::addZone);
     }
-    context.spendOnZones(report.zones().size());
-    Choice published =
-        new Choice(settings.published.keySet().stream().map(ZonePattern::of).toList());
-    return report.zones().stream()
-        .filter(zone -> zone.epoch() < context.replica().epoch())
-        .filter(zone -> zone.beat() > settings.restoredBeats.getOrDefault(zone.epoch(), 0L))
-        .map(Control.HiddenZone::apex)
-        .filter(
-            apex -> !apex.isWildcard() && context.island().equals(registry.topology().owner(apex)))
-        .filter(apex -> !registry.isHidden(apex) && !published.matches(apex))
-        .toList();
   }
 
   private static <T> List<List<T>> inMessages(List<T> items) {

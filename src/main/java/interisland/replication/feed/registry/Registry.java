@@ -98,6 +98,18 @@ public final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public int hidesSealedWith;
 
+    /** The witnesses whose answer is on its way. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedSet<String> witnessesAsked = new TreeSet<>();
+
+    /** By each earlier epoch, the patterns of its newest note, until they are hidden again. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Long, List<ZonePattern>> recalledNotes = new TreeMap<>();
+
+    /** Likewise the zones that were reported hidden, each with the last heartbeat that did so. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<Long, SortedMap<Name, Long>> recalledZones = new TreeMap<>();
+
     boolean awaitsHidesOf(String island) {
       return restoredAt != 0 && !hidesHeard.contains(island);
     }

@@ -1,0 +1,65 @@
+# A restored island hears its witnesses before it publishes
+
+## The problem
+
+[Neighbours report the zones that they saw hidden](lost-hides.md), but the restored island listed its zones to each one as soon as that one had spoken. So the first neighbour to be heard decided three things, and could be wrong about each.
+
+| the first neighbour had missed | result | shown by |
+|---|---|---|
+| a `hide` | it got the hidden zone, with the records that were added since | `hidden_zone_leaves_before_witness_is_heard`, on real processes |
+| a `publish` | the zone was hidden again, and other islands denied its names | `LostHidesTest.norDoesItIfItIsHeardFirst` |
+| the join of a first site | that site's names were denied | reading; now `WitnessesTest.anAuthorityDeniesNothingUntilEveryNeighbourIsHeard` |
+
+## The rule
+
+`Witnesses` names the nearest islands by the plan, or a headquarters' three keepers. `Hearing` holds back publishing until each has returned its statements and finished its report. `RecalledHides` collects meanwhile, and applies the newest note first.
+Version 0.4 had a wait too, which [bred six bugs](resume.md), mostly by awaiting islands behind hubs. Those are not awaited now.
+
+## Options
+
+Only the winners were built. The others were ruled out by reading.
+
+| question | options | why one won |
+|---|---|---|
+| What does the island do meanwhile? | Mark its own answers stale; answer as usual and publish nothing | Programs never see a stale mark, so they would get the same answers, with TTLs of 30 s for a whole blackout. Publishing needs a link anyway. |
+| How is publishing held? | One flag for the island; the saved order that a headquarters already had | With a flag, `--no-wait` for one suffix would publish all the others. That bug [was mended once](bugs/no_wait_for_one_suffix_frees_other_wildcards.md) already. |
+| When is a report complete? | When the witness's note is back; when its statements are back, and it has opened a session if the backup has it as a subscriber; when it answers a question | A witness may have no note, and a rebuilt island cannot open one. Statements travel in another queue, so they can overtake the report of an island that subscribed after the backup. A subscriber that has lost its own state never opens a session, which was [an open stall of 0.4](bugs/witness-behind-a-hub.md). |
+| Which question? | A new message; one about a session that never existed | An island of 0.6 ignores a new message. Every release denies an unknown session, on the channel that its report took. |
+| Whose statements count for an island behind relays? | Every relay's; any one on the way to it | Otherwise one dead relay of two would stop publishing. |
+| Do sound replaced folders end the wait? | Yes, as they do for a first site; no | The first design said yes. But the manual has an island whose disks went back restore over those very folders, and an old folder looks like the last one. The neighbours are then the only ones who know. |
+| May the reports go, now that there are notes? | Delete them; keep them | A rebuilt island with new keys can open no note, and origins at 0.6 rely on the reports. |
+| What about a note that cannot be opened? | Close every suffix; ignore it | Every rebuilding with new keys would then close everything. |
+| How does a later `publish` win? | Hide at once and take it back; collect | The operator [might see the zone hidden](bugs/returning_site_hides_published_zone.md), and so not repeat a still later `hide`. What is only collected is not shown. |
+| May a suffix be given out meanwhile? | Never; always; if it has no zone | A move would hand over papers that lack the `hide`. `site add` must go on working at an island with no fleet. |
+
+## What was found on the way
+
+- **Collecting nearly lost a `hide`.** A witness that has given its note back is sent a new one. That lacked what was only collected, so a second restore would have forgotten it. A note now has both (`aHideThatWasOnlyCollectedOutlastsASecondRestore`).
+- **Wrong guess: the newest note is enough.** `aLaterPublishCountsWhoeverIsHeardFirst` failed at a second restore. The new life's note had replaced the one that outdated Luna's report, and Luna reported again. A note now says how much of each earlier epoch it includes.
+- **A suffix that came during the wait** would have answered, and then awaited `resume` again when the saved order took effect. The first mend took every suffix that the order did not name for a new one, and `whatARowOfFormat5LeftOutStaysSo` failed. The arrival itself now adds to the order.
+- Notes go to witnesses that subscribe to nothing too. Otherwise a keeper could be heard and know nothing.
+
+## What it costs
+
+- One neighbour's blackout holds up publishing to the others, until `--no-wait`. At an authority it also keeps absent names missing, unless the replaced folders rule out a first site.
+- One message each way for each witness. It leaves when the gateways start, so an operator who reads the list first seldom waits.
+- A headquarters waits for three sites only. A `hide` that all three missed is still applied only when some other island reports it.
+
+## `resume` waits for every gateway
+
+Each gateway tells its island what its replaced folder knew, and `resume` waited only for the gateway that took the order. A slower one's `hide`, move or serial came too late.
+
+| option | verdict |
+|---|---|
+| Hold back publishing until every member has run | [Built in 0.4 and taken out](bugs/hide_known_only_to_a_stopped_gateway.md): an island on two machines of three fed nobody, and did not say why. It would not protect serials either, which are shown at home. |
+| Wait only for the members that are heard | A gateway that is still starting looks like one that is down. |
+| Let `--no-wait` pass over a member | An operator with a dead machine would have to give up the witnesses too. One who gives it for a far neighbour would overtake a slow gateway. |
+| **Refuse the order after 20 s, name the gateway, and take `--without NAME`** | Chosen. The operator is there to read it. |
+
+Every gateway says once in each epoch that it has no more to tell, restored or not. So an island that finds out later that it was formed again waits for none.
+`HiddenZonesIT.resumeWaitsForTheGatewayWhoseFolderAloneKnewOfAHide` shows it. The script `hide_known_only_to_a_stopped_gateway` now requires the refusal, and then goes on with `--without`.
+
+## Two small mends beside it
+
+- `Feeds.Broadcast` inherited an empty `hidingChanged`, so a change of an own claim never had the served names looked at again. No wrong answer was traced to that. `FeedListener` now has no default methods, and listeners that want a few events extend an adapter.
+- `hide` and `publish` named every hidden pattern to a token for one zone, as did a refusal. They now name only those that bear on its zones. The status still lists all zones and patterns to any token or local host, as the security guide says: hiding keeps zones from other islands, and not from this one's hosts.
