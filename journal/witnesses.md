@@ -30,6 +30,7 @@ Only the winners were built. The others were ruled out by reading.
 | May the reports go, now that there are notes? | Delete them; keep them | A rebuilt island with new keys can open no note, and origins at 0.6 rely on the reports. |
 | What about a note that cannot be opened? | Close every suffix; ignore it | Every rebuilding with new keys would then close everything. |
 | How does a later `publish` win? | Hide at once and take it back; collect | The operator [might see the zone hidden](bugs/returning_site_hides_published_zone.md), and so not repeat a still later `hide`. What is only collected is not shown. |
+| What stops whole replicas from denying a forgotten site after `--no-wait`? | A seam at each apex; a caveat there | A seam would stop wildcards at every site. Under a caveat only denials wait (`UnknownSitesTest.norDoesAnotherIslandsWholeReplica`). An island of 0.6 ignores it, and still denies. |
 | May a suffix be given out meanwhile? | Never; always; if it has no zone | A move would hand over papers that lack the `hide`. `site add` must go on working at an island with no fleet. |
 
 ## What was found on the way

@@ -468,6 +468,31 @@ class UnknownSitesTest {
     resolves("www.late.hq.");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"hq.", "added.hq."})
+  void norDoesAnotherIslandsWholeReplica(String apex) {
+    start("hq.", "owner.fleet.");
+    order("asker", new FeedCommand.Subscribe(List.of(ZonePattern.of(apex))));
+    forget("hq", "late." + apex);
+    order("hq", new Resume(List.of(), List.of(), true));
+    if (!apex.equals("hq.")) {
+      add("hq", apex, false);
+    }
+    world.run(MINUTE);
+    order("asker", new FeedCommand.Adopt("hq", null));
+    world.run(MINUTE);
+
+    var replica = island("asker").state().view().zones().get(Name.of(apex));
+    assertThat(replica.whole()).isTrue();
+    assertThat(replica.head().epoch()).isGreaterThanOrEqualTo(island("hq").state().epoch());
+    assertThat(status("www." + apex)).isEqualTo(Status.OK);
+    assertThat(status("typo." + apex)).isEqualTo(Status.MISS);
+    reconnect();
+    neverDenies("www.late." + apex);
+    assertThat(world.runUntil(() -> status("typo." + apex) == Status.NXDOMAIN, 10 * MINUTE))
+        .isTrue();
+  }
+
   @Test
   void onTheOperatorsWordAWildcardAnswersForAllButTheForgottenSite() {
     start("hq.", "owner.fleet.");

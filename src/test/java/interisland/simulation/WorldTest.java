@@ -16,6 +16,7 @@ import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.simulation.Blueprint.Hours;
@@ -216,7 +217,6 @@ class WorldTest {
                         List.of(),
                         List.of(ZonePattern.of("earth.")),
                         true))
-                // A restored origin answers only once an island has told it what it hid.
                 .island(
                     new Blueprint.Island(
                         "luna",
@@ -232,6 +232,8 @@ class WorldTest {
     world.run(5000);
     first(world, "hub").kill();
     restore(world, "earth");
+    var noWait = new Resume(List.of(), List.of(), true);
+    world.await(first(world, "earth").gateway().island().state().propose(noWait));
     miss(world);
     assertThat(world.runUntil(() -> replica(first(world, "tharsis")) != null, 40_000)).isTrue();
     long shown = requireNonNull(replica(first(world, "tharsis"))).head().epoch();

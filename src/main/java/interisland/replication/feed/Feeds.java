@@ -42,6 +42,7 @@ import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.Tenures;
+import interisland.replication.feed.registry.UnknownSites;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.subscribe.BulletinReceiver;
 import interisland.replication.feed.subscribe.Doubts;
@@ -164,6 +165,7 @@ public final class Feeds implements StateModule<FeedCommand> {
           @Override
           public void replaced(Name apex) {
             registry().moves.replaced(apex);
+            new UnknownSites(context, registry()).replaced(apex);
             registry().tenures.replaced(apex).forEach(hiding::follow);
             publisher.replaced(registry().own(), apex);
           }
@@ -726,6 +728,7 @@ public final class Feeds implements StateModule<FeedCommand> {
   public void finishEntry() {
     hearing.review();
     followDeeds();
+    new UnknownSites(context, registry()).review();
     publisher.finishEntry(registry().own());
     hiding.followSuffixes();
     new SealedHides(context, registry()).review();
