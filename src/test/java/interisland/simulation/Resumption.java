@@ -1,8 +1,8 @@
 package interisland.simulation;
 
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.origin.serial.CeilingCommand;
 import interisland.federation.Federation;
+import interisland.origin.serial.CeilingCommand;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.FeedStatus;
 import interisland.zone.Zone;

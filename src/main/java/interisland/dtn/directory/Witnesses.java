@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -27,7 +27,7 @@ final class Witnesses {
   private List<String> keepers = List.of();
 
   /** By witness, the neighbours through which its statements can come. */
-  private SortedMap<String, Set<String>> bearers = new TreeMap<>();
+  private NavigableMap<String, Set<String>> bearers = new TreeMap<>();
 
   Witnesses(FederationState directory) {
     this.directory = directory;
@@ -97,8 +97,8 @@ final class Witnesses {
   }
 
   /** The islands with no other between them and this one, each with the first custodians to it. */
-  private SortedMap<String, Set<String>> nearest(Topology topology) {
-    SortedMap<String, Set<String>> nearest = new TreeMap<>();
+  private NavigableMap<String, Set<String>> nearest(Topology topology) {
+    NavigableMap<String, Set<String>> nearest = new TreeMap<>();
     for (String first : beyond(topology, directory.self, Party.Kind.AGENT::equals)) {
       List<String> islands =
           topology.party(first).kind() == Party.Kind.ISLAND

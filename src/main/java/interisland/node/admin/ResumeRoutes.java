@@ -121,7 +121,7 @@ public final class ResumeRoutes implements RouteGroup {
     if (!lost.isEmpty()) {
       var _ = orders.give(new FeedCommand.Hide(lost));
     }
-    if (orders.read(island.suffixes()::isPaused)) {
+    if (orders.read(island.suffixes()::awaitsFirstOrder)) {
       var _ = orders.give(new CeilingCommand.PassAgain());
     }
     Resume order = new Resume(suffixes, names(call, "except"), call.flag("no_wait"));
