@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /**
@@ -84,7 +85,9 @@ final class SocketIsland implements AutoCloseable {
           new KeyedExchange(
               access,
               (_, _) -> false,
-              (_, _, _, _, _) -> CompletableFuture.completedFuture(0),
+              (_, _, _, inTime, _) ->
+                  CompletableFuture.completedFuture(
+                      inTime.getAsBoolean() ? Rcode.NOERROR : Rcode.SERVFAIL),
               transfers,
               Notifications.NONE,
               loop,
