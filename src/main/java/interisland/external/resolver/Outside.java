@@ -134,12 +134,6 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return found;
   }
 
-  /** The names that a resolver's zone holds or is to fetch. None, if no resolver is there. */
-  public List<Name> namesAt(Name apex) {
-    OutsideZone zone = zones.get(apex);
-    return zone == null ? List.of() : List.copyOf(zone.names());
-  }
-
   /** Moves each serial past any that the island may have shown and forgotten. */
   @Override
   public void leap(int leap) {
