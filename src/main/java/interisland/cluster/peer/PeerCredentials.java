@@ -15,18 +15,15 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
-import javax.security.auth.x500.X500Principal;
 
 /**
  * What a node shows its peers, and whom it accepts as one. The first three values are PEM text.
@@ -78,34 +75,6 @@ public record PeerCredentials(
     } catch (CertificateException e) {
       return Optional.of("[peer_tls] cannot be read: " + e.getMessage());
     }
-  }
-
-  /**
-   * Like {@link #fault}, but it does not take this node's own list for its peers'. Where an
-   * authority is trusted, a certificate that names no member needs one listed for every member.
-   */
-  public Optional<String> faultAmong(int members) {
-    try {
-      Certificate own = certificates(certificate)[0];
-      List<X509Certificate> listed =
-          Stream.of(certificates(trusted)).distinct().map(X509Certificate.class::cast).toList();
-      List<X500Principal> issuers =
-          Stream.of(certificates(certificate))
-              .map(X509Certificate.class::cast)
-              .filter(each -> !each.getIssuerX500Principal().equals(each.getSubjectX500Principal()))
-              .map(X509Certificate::getIssuerX500Principal)
-              .toList();
-      long authorities =
-          listed.stream().filter(each -> issuers.contains(each.getSubjectX500Principal())).count();
-      if (authorities > 0
-          && listed.size() - authorities < members
-          && !new PeerNames(Set.of(), names).admit(own)) {
-        return Optional.of(UNNAMED + ". If all share this one, it must be replaced");
-      }
-    } catch (CertificateException _) {
-      // The other check words that.
-    }
-    return fault();
   }
 
   private PeerNames peerNames(Certificate... alsoListed) throws CertificateException {

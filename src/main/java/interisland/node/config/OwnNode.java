@@ -8,11 +8,6 @@ import java.util.Optional;
 
 /** How a command reaches the node on its own machine. */
 public record OwnNode(URI url, Optional<Path> certificate) {
-  /** Only a gateway's config lists members. */
-  public static boolean isGateway(Path config) {
-    return Section.readPart(config, top -> top.optional("members").isPresent());
-  }
-
   /** Reads no more than it needs, so that a node with a fault elsewhere in its files is found. */
   public static OwnNode read(Path config) {
     return Section.readPart(

@@ -52,31 +52,6 @@ class PeerTrustTest {
     assertThat(carries(other, listing)).as("where it is listed").isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "other, authority, false",
-    "other, authority own, false",
-    "other, authority own own second, false",
-    "other, authority own second third, true",
-    "earth-1, authority, true"
-  })
-  void oneThatNamesNoMemberIsSureOfItsPeersOnlyIfAllAreListed(
-      String name, String listed, boolean sure) throws Exception {
-    Shell.require("openssl");
-    make("authority", "/CN=authority");
-    PeerCredentials own = issue("own", "/CN=" + name, "DNS:own.example");
-    var _ = issue("second", "/CN=second", "DNS:second.example");
-    var _ = issue("third", "/CN=third", "DNS:third.example");
-    StringBuilder trusted = new StringBuilder();
-    for (String file : listed.split(" ", -1)) {
-      trusted.append(Files.readString(folder.resolve(file + ".pem")));
-    }
-    PeerCredentials listing =
-        new PeerCredentials(own.certificate(), own.privateKey(), trusted.toString()).among(MEMBERS);
-
-    assertThat(listing.faultAmong(3).isEmpty()).isEqualTo(sure);
-  }
-
   private PeerCredentials issue(String file, String subject, String otherName) throws IOException {
     Path authority = folder.resolve("authority.pem");
     make(

@@ -10,6 +10,7 @@ import interisland.base.store.Store;
 import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.federation.trust.Curves;
+import interisland.node.convert.RichSample;
 import interisland.node.recovery.BackupFile;
 import interisland.tools.lab.Release;
 import interisland.zone.Head;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -108,6 +110,30 @@ class StoredFormatsTest {
       }
     }
     assertThat(heads).singleElement().extracting(Head::epoch).isEqualTo(epoch + 1);
+  }
+
+  /** Its rows of moves, hubs, hiding, primaries and resolvers are in no smaller sample. */
+  @ParameterizedTest
+  @FieldSource("interisland.node.convert.RichSample#ISLANDS")
+  void everyBackupOfTheRichLabIsRestoredWithSoundZones(String name) throws IOException {
+    Release.LAST.require();
+    Path backup = RichSample.unpack("backups/" + name, folder.resolve("backup"));
+    Path opened = folder.resolve("opened");
+    BackupFile.Label label = BackupFile.open(backup, opened);
+    try (RocksDisk disk = new RocksDisk(folder.resolve("disk"))) {
+      Restoration.Outcome restored =
+          new Restoration(name, label.takenAt() + 1000, VOTERS, 0, Map.of())
+              .found(disk, opened, Curves.REAL);
+
+      assertThat(restored.zones()).map(Restoration.Renewed::apex).contains(Name.of(name + "."));
+      open(
+          name,
+          disk,
+          restored.checkpoint(),
+          island ->
+              assertThat(island.state().zones().snapshot().all())
+                  .noneMatch(zone -> zone.info().unsound()));
+    }
   }
 
   @Test
@@ -202,8 +228,12 @@ class StoredFormatsTest {
   }
 
   private static void open(RocksDisk disk, Path checkpoint, Consumer<Island> check) {
+    open("tharsis", disk, checkpoint, check);
+  }
+
+  private static void open(String name, RocksDisk disk, Path checkpoint, Consumer<Island> check) {
     try (Store store = disk.openCopy(checkpoint.resolve("store"), disk.root().resolve("working"))) {
-      Island island = Offline.island("tharsis", store, Curves.REAL, 0);
+      Island island = Offline.island(name, store, Curves.REAL, 0);
       island.state().restore(checkpoint, 0, VOTERS);
       check.accept(island);
     }
