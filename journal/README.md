@@ -174,6 +174,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [idle-sites](idle-sites.md) | what an idle site writes to its device, and what wakes it |
 | [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
+| [format-7](format-7.md) | pinning the last 0.6, and why the converter stayed there |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
 | [footprint](footprint.md) | an idle node's memory |
 | [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |

@@ -19,6 +19,7 @@ class StoredLabIT {
     try (StoredLab stored = StoredLab.of(sample, "stored", folder)) {
       RunningLab lab = stored.lab();
       ApiClient earth = stored.client("earth");
+      boolean cutOff = sample.endsWith("formats-0.5.0.zip");
 
       lab.restart("tharsis-1");
       StoredLab.awaitUnaskedSwitch(sample, lab, "tharsis");
@@ -30,12 +31,23 @@ class StoredLabIT {
       StoredLab.awaitUnaskedSwitch(sample, lab, "earth");
       assertThat(status(earth, "log.tharsis.")).isEqualTo("nxdomain");
       lab.command("lab", "start", "orbiter").ok();
-      eventually(() -> assertThat(status(earth, "log.tharsis.")).isEqualTo("ok"));
+      if (cutOff) {
+        // What an island sent at 0.5 is not read. It comes again once that island is heard
+        // upgraded.
+        eventually(
+            () ->
+                assertThat(earth.get("/v1/status").body().path("alarms").toString())
+                    .contains("link-version"));
+      } else {
+        eventually(() -> assertThat(status(earth, "log.tharsis.")).isEqualTo("ok"));
+      }
 
       lab.restart("tharsis-1");
+      eventually(() -> assertThat(status(earth, "log.tharsis.")).isEqualTo("ok"));
       stored.awaitAnswers();
       assertThat(stored.client("tharsis").get("/v1/status").body().path("requests_sent").asInt())
-          .isEqualTo(3);
+          .as("each name is asked for once, and once more if the streams start again")
+          .isBetween(3, cutOff ? 6 : 3);
     }
   }
 }
