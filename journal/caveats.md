@@ -46,6 +46,17 @@ Two things were missing from the first sketch, and reading found both.
 - **A list overtakes its transactions.** The heartbeat that ends a caveat comes before the update that adds the name. In between, a replica would deny the name, and answer its tickets so. An ended caveat therefore lingers until the replica has that list's sequence. With that wait taken out, `aReplicaDeniesNothingUntilItHasTheVersionThatEndedTheCaveat` fails.
 - **A session skips the list if the roots are equal,** and caveats are not under the root. A change that was lost with the last session would have been lost for good. Now the whole list is sent if either end has a caveat.
 
+## At scale, and beside 0.6
+
+Earth followed a catalog of 12,000 members at BIND, while a client asked for 127 of them in turn. Each build ran once, on a shared machine.
+
+| build | false denials | all members in | slowest update meanwhile |
+|---|---|---|---|
+| 0.6 | 3,734 | 36 s | 70 ms |
+| with caveats | 0 | 40 s | 80 ms |
+
+`checks/mended/primary_behind_beside_0_6.py` upgrades an island that is already under `primary-behind`. A partial replica at 0.6 gives a ticket, since the origin parks its request.
+
 ## What stays
 
 A failed first copy is still *reserved* where the zone above has no names, so that all its names miss. That also keeps back a delegation, and islands of 0.6 heed it. The reservation ends in the log entry in which the zone above gains a name there.
