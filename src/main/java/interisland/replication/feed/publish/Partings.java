@@ -59,7 +59,7 @@ public record Partings(Context context, Registry registry) {
   void beforeListing(Catalog.Change change) {
     Feed own = registry.own();
     if (own.epoch() != context.replica().epoch()) {
-      var _ = drop((_, _) -> true);
+      restored();
       return;
     }
     for (Listing listing : change.listed()) {
@@ -92,6 +92,21 @@ public record Partings(Context context, Registry registry) {
         keepTail(zone, strand, holders);
       } else if (!own.catalog.require(id).hasMoved()) {
         own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
+      }
+    }
+  }
+
+  /** The histories of our own zones have ended. That of a zone which had moved away goes on. */
+  private void restored() {
+    Feed own = registry.own();
+    for (Name apex : own.followers.zones()) {
+      own.followers.of(apex).forEach(island -> dropFollower(apex, island));
+    }
+    for (var tail : new TreeMap<>(own.tails.all()).entrySet()) {
+      if (tail.getValue().taker() == null || isOurs(tail.getKey())) {
+        dropTail(tail.getKey());
+      } else {
+        own.tails.restored(tail.getKey());
       }
     }
   }
@@ -213,12 +228,27 @@ public record Partings(Context context, Registry registry) {
   /** Call it when a list or a deed has changed, as the zones' next holders may tell nothing. */
   public void noteWithdrawals() {
     Tails tails = registry.own().tails;
-    List.copyOf(tails.all().keySet()).forEach(apex -> tails.noteWithdrawn(apex, isWithdrawn(apex)));
+    for (Name apex : List.copyOf(tails.all().keySet())) {
+      tails.noteWithdrawn(apex, isWithdrawn(apex));
+      if (tails.awaitsHolder(apex) && isPublished(apex) && hasHeardHolder(apex)) {
+        tails.holderHeard(apex);
+      }
+    }
+  }
+
+  /** Whether the list of a published zone's holder was made after our last restore. */
+  private boolean hasHeardHolder(Name apex) {
+    Feed feed = requireNonNull(registry.feeds.get(registry.tenures.deeds().holder(apex)));
+    long restoredAt = Math.min(registry.settings.restoredAt, context.replica().time());
+    return feed.own
+        || (!feed.recovery.isUnconfirmed()
+            && (feed.recovery.followsRestore() || feed.heartbeat.madeAfter().time() >= restoredAt));
   }
 
   /**
    * Whether a tail may hold what an operator meant to keep back. That is so once its zone is hidden
-   * or removed at any island, until it is published on the tail's own {@link Strand}.
+   * or removed at any island, until it is published on the tail's own {@link Strand}. A list that
+   * tells no strand, as those of 0.5 do, may follow a {@code hide} that was never heard here.
    */
   private boolean isWithdrawn(Name apex) {
     Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
@@ -226,7 +256,9 @@ public record Partings(Context context, Registry registry) {
       return tail.withdrawn() || registry.isHidden(apex) || abroad(apex) == Abroad.WITHDRAWN;
     }
     Long began = publishedStrand(apex);
-    return began == null ? tail.withdrawn() : !tail.strand().goesOnIn(began);
+    return began == null
+        ? tail.withdrawn() || !isOurs(apex) || registry.own().tails.awaitsHolder(apex)
+        : !tail.strand().goesOnIn(began);
   }
 
   private boolean isPublished(Name apex) {
@@ -281,7 +313,9 @@ public record Partings(Context context, Registry registry) {
         .filter(
             apex ->
                 island.equals(registry.tenures.deeds().holder(apex))
-                    || abroad(apex) != Abroad.UNTOLD)
+                    || (abroad(apex) != Abroad.UNTOLD
+                        && (!own.tails.awaitsHolder(apex)
+                            || requireNonNull(own.tails.all().get(apex)).withdrawn())))
         .findFirst()
         .orElse(null);
   }
@@ -378,7 +412,7 @@ public record Partings(Context context, Registry registry) {
       return TailPart.end(
           apex, at, new TailPart.Onward(next, requireNonNull(registry.feeds.get(next)).epoch()));
     }
-    return new TailSteps(context).next(apex, sent);
+    return new TailSteps(context).next(apex, sent, tail.head().epoch());
   }
 
   /** The sequence that a tail leads to, with those that the zone's later origins keep. */

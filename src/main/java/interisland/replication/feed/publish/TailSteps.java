@@ -54,7 +54,7 @@ record TailSteps(Context context) {
   }
 
   /** The part that follows what was sent, or the end if none does. */
-  TailPart next(Name apex, Tails.Sent sent) {
+  TailPart next(Name apex, Tails.Sent sent, long epoch) {
     long after = sent.sequence();
     List<Page.Row> found =
         Page.read(
@@ -79,7 +79,7 @@ record TailSteps(Context context) {
         row.chain().length == 0 ? 0 : steps.size(),
         row.chain(),
         DeltaCodec.encode(steps),
-        null);
+        new TailPart.Onward(context.island(), epoch));
   }
 
   void delete(Name apex) {

@@ -225,7 +225,7 @@ public final class Heartbeats {
           feed.forks.doubt(old);
         }
         feed.endSession(); // the upstream sends nothing under its number, which may be in use again
-      } else if (keepsForks && lacksTail(feed, old)) {
+      } else if (!feed.own && lacksTail(feed, old)) {
         feed.forks.drain(old);
         feed.inquiries.resetTails();
       }
@@ -247,6 +247,7 @@ public final class Heartbeats {
         && zone.head().epoch() == leaving.shape().epoch()
         && zone.head().sequence() < last
         && !feed.forks.hasApex(leaving.apex())
+        && !feed.forks.hasNumber(leaving.id())
         && !feed.refills.isOrdered(leaving.id());
   }
 

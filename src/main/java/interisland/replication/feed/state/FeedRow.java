@@ -202,4 +202,7 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedMap<String, Control.Needed> authoritiesTold = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedSet<Name> tailsAwaitingHolder = new TreeSet<>();
 }

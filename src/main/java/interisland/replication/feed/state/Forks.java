@@ -3,6 +3,7 @@ package interisland.replication.feed.state;
 import interisland.dns.Name;
 import interisland.replication.feed.wire.Listing;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,11 @@ public final class Forks {
   public void drain(Listing last) {
     row.forkedPartials.add(last.apex());
     row.draining.put(last.apex(), last);
+  }
+
+  /** The listing that a draining replica had. */
+  public Listing lastListing(Name apex) {
+    return Objects.requireNonNull(row.draining.get(apex));
   }
 
   /**

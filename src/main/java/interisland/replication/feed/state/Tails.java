@@ -80,6 +80,23 @@ public final class Tails {
         new Tail(old.head(), old.strand(), old.islands(), old.taker(), old.breaks(), withdrawn));
   }
 
+  /** After a restore: what was on its way is lost, and so is the holder's last word. */
+  public void restored(Name apex) {
+    SortedMap<String, Sent> islands = requireNonNull(row.tails.get(apex)).islands();
+    islands.keySet().forEach(island -> endSending(apex, island));
+    islands.replaceAll((_, _) -> Sent.UNASKED);
+    row.tailsAwaitingHolder.add(apex);
+  }
+
+  /** Whether this island was restored, and has not seen the zone published since. */
+  public boolean awaitsHolder(Name apex) {
+    return row.tailsAwaitingHolder.contains(apex);
+  }
+
+  public void holderHeard(Name apex) {
+    row.tailsAwaitingHolder.remove(apex);
+  }
+
   /** Null unless the zone has a tail for that island. */
   public @Nullable Sent sent(Name apex, String island) {
     Tail tail = row.tails.get(apex);
@@ -115,6 +132,7 @@ public final class Tails {
         tail != null && tail.islands().remove(island) != null && tail.islands().isEmpty();
     if (ends) {
       row.tails.remove(apex);
+      row.tailsAwaitingHolder.remove(apex);
     }
     return ends;
   }

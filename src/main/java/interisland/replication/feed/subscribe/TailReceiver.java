@@ -81,12 +81,26 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
           origin,
           Stream.of(Control.Place.inTail(part.apex(), part.after())),
           Control.Unneeded::new);
-    } else if (!apply(part)) {
-      Listing last = requireNonNull(feed.forks.endDraining(part.apex()));
-      if (last.id() == Control.Place.UNLISTED) {
-        // This origin began from another file. The replica has nothing that its own origin lacked.
-        new Doubts(context, registry, replicas).release(feed, last);
-      }
+      return;
+    }
+    Listing last = feed.forks.lastListing(part.apex());
+    boolean passedOn = last.id() == Control.Place.UNLISTED;
+    TailPart.Onward sender = part.onward();
+    if (passedOn
+        && sender != null
+        && sender.epoch() != zone.head().epoch()
+        && last.sequence() == part.after()) {
+      // This origin has been restored since it made these transactions.
+      context.ledger().passTo(part.apex(), zone.info(), sender.epoch());
+    }
+    if (apply(part)) {
+      return;
+    }
+    if (passedOn || last.shape().epoch() != feed.epoch()) {
+      // This origin began from another file, or an adoption has kept what only the replica has.
+      release(feed, part.apex());
+    } else {
+      var _ = feed.forks.endDraining(part.apex());
     }
   }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param transactions 0 for a piece
  * @param chain the zone's hash chain after the transactions
  * @param encoded empty in the message that ends the tail
- * @param onward only in that message
+ * @param onward in that message, the origin whose tail goes on from this one, if any does. In the
+ *     others it is the sender, with the epoch of these transactions, or null from 0.6
  */
 public record TailPart(
     Name apex,
@@ -25,7 +26,7 @@ public record TailPart(
     byte[] chain,
     byte[] encoded,
     @Nullable Onward onward) {
-  /** The zone's next origin, which it has left too, and whose tail goes on from this one. */
+  /** An origin that the zone has left. */
   public record Onward(String island, long epoch) {}
 
   /** The session number in its envelopes. */
