@@ -535,6 +535,39 @@ class PartingTest extends AbsentSubscriber {
   }
 
   @Test
+  void noDeedIsSignedToAnIslandUntilItIsUpgraded() {
+    startAndCutMarsOff();
+    earth.transport.outdated.add("luna");
+    offer("luna");
+    assertThat(earth.directory.federation().holder(APEX)).isEqualTo("earth");
+
+    earth.transport.outdated.clear();
+    sea.run(70_000);
+
+    assertThat(earth.directory.federation().holder(APEX)).isEqualTo("luna");
+  }
+
+  /** An island of 0.5 tells no strand either. */
+  @Test
+  void noTailIsSentOfAZoneWhoseNewIslandTellsNoStrand() {
+    startAndCutMarsOff();
+    edit(earth, 5);
+    offer("luna");
+    luna.order(new FeedCommand.Dismiss("mars"));
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    Zone export = earth.zone(FARM);
+    sea.network.open = (_, _) -> false;
+    luna.replica.entry(() -> luna.install(export));
+    luna.edit(FARM);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+    cutMarsOff();
+    sea.run(70_000);
+
+    assertMarsIsSentNoTail("earth");
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
+  @Test
   void aRefillGivesUpATailThatDoesNotCome() {
     loseTheTail();
 

@@ -58,12 +58,13 @@ public record Giving(Context context, Registry registry) {
   /**
    * Whether this island may sign the suffix over now. An island that may have forgotten orders
    * about those names has nothing sure to hand over. Nor has one whose primary has yet to confirm a
-   * zone.
+   * zone. A taker that runs 0.5 would keep nothing for the zones' subscribers.
    */
   private boolean isReady(Title title) {
     String taker = requireNonNull(title.newestOffer()).taker();
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
+        && !context.transport().isOutdated(taker)
         && isSureOf(title.suffix());
   }
 
