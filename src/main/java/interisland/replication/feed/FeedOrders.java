@@ -150,7 +150,7 @@ final class FeedOrders {
   }
 
   void refill(Name apex) {
-    if (giveUpTails(apex::equals)) {
+    if (giveUpTails(apex::equals) || takeCopyThatWasPutOff(apex)) {
       return;
     }
     Held held = held(apex);
@@ -164,6 +164,17 @@ final class FeedOrders {
           "the history of " + apex + " has forked: adopt " + feed.origin + " to replace it");
     }
     restart(feed, feed.refills.order(List.of(held.listing().id())));
+  }
+
+  private boolean takeCopyThatWasPutOff(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.get().find(zone.info().origin());
+    Listing listing = feed == null ? null : feed.catalog.get(apex);
+    if (feed == null || listing == null || !feed.comparisons.isPutOff(listing.id())) {
+      return false;
+    }
+    restart(feed, feed.comparisons.settle(listing.id()));
+    return true;
   }
 
   void retry(Name apex) {

@@ -324,6 +324,23 @@ final class Inspector {
     }
   }
 
+  private static String stallCause(Feed feed, FeedTopology topology) {
+    return feed.comparisons.putOff().stream()
+        .map(feed.catalog::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(
+            listing ->
+                ("a hub's copy of %s waits until that origin has compared the names held here."
+                        + " `interisland refill %1$s` takes it now")
+                    .formatted(listing.apex()))
+        .orElse(
+            "zones of it are missing or behind here, and nothing has come for them in three round"
+                + " trips. Check the alarms there and at "
+                + topology.upstream(feed.origin)
+                + ", and the link");
+  }
+
   /**
    * Watches for a stalled feed. Heartbeats do not count as progress, as they go on even if a zone
    * never comes.
@@ -347,10 +364,7 @@ final class Inspector {
           context.replica().clock().now(),
           context.replica().loop().nanos(),
           at -> context.transport().roundTrip(feed.origin, at),
-          "zones of it are missing or behind here, and nothing has come for them in three round"
-              + " trips. Check the alarms there and at "
-              + topology.upstream(feed.origin)
-              + ", and the link");
+          stallCause(feed, topology));
     } else {
       stalls.done(feed.origin);
     }

@@ -181,9 +181,9 @@ final class Sessions implements Transport.Reader {
         }
       }
       case Control.Compared answer -> {
-        Feed feed = registry.get().find(from);
+        Feed feed = registry.get().find(origin);
         if (feed != null) {
-          new FetchedHeads(context, replicas).compared(feed, answer);
+          new FetchedHeads(context, replicas).compared(feed, from, answer);
         }
       }
       case Control.Steer steer ->

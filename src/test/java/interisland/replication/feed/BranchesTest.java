@@ -240,7 +240,7 @@ class BranchesTest {
   }
 
   @Test
-  void namesThatTheRollbackDidNotTouchGiveWayToAHubsCopyWhileTheOriginIsSilent() {
+  void namesThatTheRollbackDidNotTouchGiveWayToAHubsCopyOnceTheOriginHasComparedThem() {
     Runnable rollBack = earth.copyDisk(folder);
     earth.edit("earth");
     hold(false);
@@ -251,6 +251,12 @@ class BranchesTest {
     sea.awaitEqual(ZONE, earth, hub);
 
     subscribe(ceres, ZONE);
+    sea.run(70_000);
+    assertThat(status(ceres)).isEqualTo(Status.OK);
+    assertThat(ceres.alarms()).noneMatch(alarm -> alarm.startsWith("forked-history"));
+
+    sea.network.lost = _ -> false;
+    sea.run(3_700_000);
     sea.awaitEqual(ZONE, earth, ceres);
     assertThat(ceres.alarms()).isEmpty();
   }

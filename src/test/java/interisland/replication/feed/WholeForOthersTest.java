@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -191,13 +190,50 @@ class WholeForOthersTest {
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
   }
 
-  /** With the origin silent, only its stamps can show the fork, and they need a new run. */
+  /** Its stamps then show no fork, so the names are served until it has compared their chain. */
   @Test
-  @KnownBug("hubs-copy-over-a-fork")
   void evenIfThatOriginResumedFromASnapshotOfItsMemory(@TempDir Path folder) {
     Head held = subscribeBehindTheHub(true, true, () -> earth.copyMemory(folder));
-    assertThat(ceres.zone("earth").head()).as("hubs-copy-over-a-fork").isEqualTo(held);
+    ceres.restart();
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    assertThat(Lookup.answer(ceres.zones(), HELD.getFirst(), Type.A, sea.now()).status())
+        .isEqualTo(Status.OK);
+
+    hearTheOriginAgain();
+
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+    ceres.order(new FeedCommand.Adopt("earth"));
+    sea.awaitEqual("earth", earth, ceres);
+  }
+
+  @Test
+  void aCopyThatWasPutOffComesOnceTheOriginAnswersAndHoldsUpNoOtherZone() {
+    fetchAtCeres();
+    var _ = holdReplies();
+    putOffTheHubsCopy();
+    earth.add("farm.earth", 3);
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("farm.earth.")));
+    sea.awaitEqual("farm.earth", earth, ceres);
+    assertThat(ceres.zone("earth").whole()).isFalse();
+
+    hearTheOriginAgain();
+
+    sea.awaitEqual("earth", earth, ceres);
+    assertThat(ceres.alarms()).isEmpty();
+    assertThat(ceres.discarded("earth")).isEmpty();
+  }
+
+  @Test
+  void aHubThatCanCompareTheNamesNeedsNoOrigin() {
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth", earth, hub);
+    fetchAtCeres();
+    sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
+    earth.edit("earth", 2, 1, 4);
+    sea.awaitEqual("earth", earth, hub);
+
+    subscribe();
   }
 
   @Test
@@ -258,13 +294,23 @@ class WholeForOthersTest {
   }
 
   private void copyFromTheHubWhileTheOriginIsSilent() {
+    putOffTheHubsCopy();
+    sea.run(900_000);
+    assertThat(ceres.alarms()).singleElement().asString().contains("interisland refill earth.");
+    ceres.order(new FeedCommand.Refill(Name.of("earth")));
+    sea.awaitEqual("earth", earth, hub, ceres);
+    ceres.restart();
+  }
+
+  private void putOffTheHubsCopy() {
     earth.edit("earth", 2, 1, 4);
     hub.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     sea.awaitEqual("earth", earth, hub);
     sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
     // The hub's history now begins after the version that Ceres has fetched.
-    subscribe();
-    ceres.restart();
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.run(130_000);
+    assertThat(ceres.zone("earth").whole()).isFalse();
   }
 
   private void hearTheOriginAgain() {

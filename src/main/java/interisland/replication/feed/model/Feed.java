@@ -6,6 +6,7 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.federation.Federation;
 import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.state.Comparisons;
 import interisland.replication.feed.state.Counter;
 import interisland.replication.feed.state.DueReports;
 import interisland.replication.feed.state.EpochOffer;
@@ -82,6 +83,7 @@ public final class Feed {
   public final Tails tails;
   public final Followers followers;
   public final Givers givers;
+  public final Comparisons comparisons;
   public final ReplacedNames replacedNames;
   public final Refills refills;
   public final Failures failures;
@@ -145,6 +147,7 @@ public final class Feed {
     tails = new Tails(row);
     followers = new Followers(row);
     givers = new Givers(row);
+    comparisons = new Comparisons(row);
     replacedNames = new ReplacedNames(row);
     refills = new Refills(row);
     failures = new Failures(row);
@@ -311,10 +314,12 @@ public final class Feed {
 
   /**
    * Whether we want a listed zone whole, but {@link #takes} refuses it as another origin's or as
-   * forked.
+   * forked, or its copy is put off.
    */
   public boolean declines(Listing listing) {
-    return listing.shape().whole() && wants(listing.apex()) && !takes(listing.apex());
+    return listing.shape().whole()
+        && wants(listing.apex())
+        && (!takes(listing.apex()) || comparisons.isPutOff(listing.id()));
   }
 
   /** Whether the zone is one that this origin may speak for, and that we want whole. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
  *       DueReports}, {@link FormerSessions};
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
- *       {@link ReplacedNames};
+ *       {@link Comparisons}, {@link ReplacedNames};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
  *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers}, {@link Givers};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
@@ -205,4 +205,7 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedSet<Name> tailsAwaitingHolder = new TreeSet<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Long, Comparisons.Comparison> comparisons = new TreeMap<>();
 }

@@ -80,7 +80,9 @@ final class CopyReceiver {
     for (FeedMessage.Sealed<FeedMessage.CopyEnd> group : ends.groups()) {
       Map<Long, Copies.Parts> staged = new HashMap<>();
       Seal.Opened opened = open(feed, group, staged, feed::nextNumber);
-      if (!feed.own && group.items().values().stream().anyMatch(end -> refuses(feed, end))) {
+      // Every copy is judged, so that one new session declines them all.
+      if (!feed.own
+          && group.items().values().stream().filter(end -> refuses(feed, end)).count() > 0) {
         feed.endSession(); // later messages build on this copy
         return;
       }
@@ -104,7 +106,8 @@ final class CopyReceiver {
       feed.session.noteRejection(
           "a full copy was put off until the origin has confirmed the history of the names held");
     }
-    return waits;
+    return waits
+        || (end.install() && new FetchedHeads(context, replicas).putOff(feed, listing, end.head()));
   }
 
   /** Checks a seal, and notes the staged parts that each of its ends follows. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public record FetchedHeads(Context context, Replicas replicas) {
             question -> {
               context.send(upstream, new Control(feed.origin, feed.session.number(), question));
               if (!upstream.equals(feed.origin)) {
+                question
+                    .heads()
+                    .forEach(head -> feed.comparisons.asked(head.id(), head.sequence()));
                 context.send(feed.origin, new Control(feed.origin, 0, question));
               }
             });
@@ -61,6 +65,11 @@ public record FetchedHeads(Context context, Replicas replicas) {
         : null;
   }
 
+  private Control.@Nullable Position fetched(Feed feed, long id) {
+    Listing listing = feed.catalog.get(id);
+    return listing == null ? null : fetched(context, feed, listing);
+  }
+
   /** A partial replica has only the start of its chain. */
   private static Control.Position position(long id, Head head) {
     int check = ByteBuffer.wrap(head.chain()).getInt();
@@ -74,7 +83,7 @@ public record FetchedHeads(Context context, Replicas replicas) {
 
   public void compare(Feed feed, String island, long session, Control.Compare question) {
     context.spendOnZones(question.heads().size());
-    if (feed.own && session == 0 && question.epoch() == feed.epoch()) {
+    if ((!feed.own || session == 0) && question.epoch() == feed.epoch()) {
       confirm(feed, island, question.heads());
     }
     List<Control.Position> forks =
@@ -93,17 +102,27 @@ public record FetchedHeads(Context context, Replicas replicas) {
     }
   }
 
-  /** A zone that has left the list gets no answer, since the list settles it. */
-  private void confirm(Feed own, String island, List<Control.Position> heads) {
+  /**
+   * A zone that has left the list gets no answer, since the list settles it. A hub leaves to the
+   * origin what it cannot compare.
+   */
+  private void confirm(Feed feed, String island, List<Control.Position> heads) {
     List<Control.Position> same = new ArrayList<>();
     List<Control.Position> unknown = new ArrayList<>();
     for (Control.Position head : heads) {
-      Zone zone = own.held(head.id());
-      if (zone != null && !isFork(own, head)) {
-        (head.sequence() < context.ledger().oldestSequence(zone.apex()) ? unknown : same).add(head);
+      Zone zone = feed.forks.hasNumber(head.id()) ? null : feed.held(head.id());
+      if (zone == null || head.sequence() > zone.head().sequence() || isFork(feed, head)) {
+        continue;
+      }
+      if (head.sequence() >= context.ledger().oldestSequence(zone.apex())) {
+        same.add(head);
+      } else if (feed.own) {
+        unknown.add(head);
       }
     }
-    context.send(island, new Control(own.origin, 0, new Control.Compared(same, unknown)));
+    if (feed.own || !same.isEmpty()) {
+      context.send(island, new Control(feed.origin, 0, new Control.Compared(same, unknown)));
+    }
   }
 
   private boolean isFork(Feed feed, Control.Position head) {
@@ -138,17 +157,32 @@ public record FetchedHeads(Context context, Replicas replicas) {
   }
 
   /**
-   * A copy may come before any answer. So the names that it replaces are kept until the origin has
-   * compared them, unless the copy is of their very version.
+   * Puts off a hub's copy that would replace names which nobody has compared, and returns whether
+   * it did. The names are served meanwhile.
+   */
+  boolean putOff(Feed feed, Listing listing, Head copy) {
+    Control.Position held = feed.session.isWith(feed.origin) ? null : replaced(feed, listing, copy);
+    return held != null && feed.comparisons.putOff(held.id(), held.sequence());
+  }
+
+  /** The position of the names that a copy replaces, unless it is of their very version. */
+  private Control.@Nullable Position replaced(Feed feed, Listing listing, Head copy) {
+    Control.Position held = fetched(context, feed, listing);
+    // A copy has no chain before its zone's first transaction, and so nothing can have forked.
+    return held != null
+            && held.sequence() == copy.sequence()
+            && (copy.chain().length == 0 || held.equals(position(listing.id(), copy)))
+        ? null
+        : held;
+  }
+
+  /**
+   * The names may have changed since they were compared, or an operator may have ordered the copy.
+   * So those that it replaces are kept until the origin has compared them.
    */
   void setAside(Feed feed, Listing listing, Head copy) {
-    Control.Position held = fetched(context, feed, listing);
-    if (held == null) {
-      return;
-    }
-    // A copy has no chain before its zone's first transaction, and so nothing can have forked.
-    if (held.sequence() != copy.sequence()
-        || (copy.chain().length > 0 && !held.equals(position(listing.id(), copy)))) {
+    Control.Position held = replaced(feed, listing, copy);
+    if (held != null) {
       // This copy may be dropped unasked, so it must not stand for one that an adoption keeps.
       String purpose = "compare " + feed.epoch() + " " + held.id() + " " + held.check();
       String discard =
@@ -160,10 +194,13 @@ public record FetchedHeads(Context context, Replicas replicas) {
     }
   }
 
-  /** At the end of a log entry, asks the origin about the names that are set aside. */
+  /** At the end of a log entry, asks the origin about the names that wait or are set aside. */
   public void ask(Feed feed) {
-    if (feed.incoming.isUnderWay() || feed.replacedNames.open().isEmpty()) {
+    if (feed.incoming.isUnderWay()) {
       return;
+    }
+    if (feed.comparisons.forgetIf(id -> fetched(feed, id) == null)) {
+      feed.endSession(); // its opening declined the copy
     }
     // Nobody can compare these any more. They stay only if the origin may have lost them.
     feed
@@ -172,10 +209,13 @@ public record FetchedHeads(Context context, Replicas replicas) {
         .stream()
         .filter(each -> each.epoch() == feed.epoch() && !feed.forks.hasApex(each.apex()))
         .forEach(this::drop);
-    List<ReplacedNames.Version> open = feed.replacedNames.open();
+    List<Control.Position> open =
+        Stream.concat(
+                feed.replacedNames.open().stream().map(FetchedHeads::position),
+                feed.comparisons.putOff().stream().map(id -> fetched(feed, id)))
+            .toList();
     if (!open.isEmpty() && feed.replacedNames.ask(ForgottenZones.questionAbout(feed, List.of()))) {
       open.stream()
-          .map(FetchedHeads::position)
           .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
           .map(heads -> new Control(feed.origin, 0, new Control.Compare(feed.epoch(), heads)))
           .forEach(question -> context.send(feed.origin, question));
@@ -183,9 +223,19 @@ public record FetchedHeads(Context context, Replicas replicas) {
   }
 
   /** Names that the origin cannot compare stay among the discards, with no alarm. */
-  public void compared(Feed feed, Control.Compared answer) {
-    settle(feed, answer.same()).forEach(this::drop);
-    var _ = settle(feed, answer.unknown());
+  public void compared(Feed feed, String from, Control.Compared answer) {
+    if (from.equals(feed.origin)) {
+      settle(feed, answer.same()).forEach(this::drop);
+      var _ = settle(feed, answer.unknown());
+    } else if (!feed.session.isWith(from)) {
+      return;
+    }
+    for (Control.Position head :
+        Stream.concat(answer.same().stream(), answer.unknown().stream()).toList()) {
+      if (feed.comparisons.settle(head.id())) {
+        feed.endSession(); // its opening declined the copy
+      }
+    }
   }
 
   private static List<ReplacedNames.Version> settle(Feed feed, List<Control.Position> heads) {

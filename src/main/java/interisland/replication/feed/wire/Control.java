@@ -87,8 +87,8 @@ public record Control(String origin, long session, Body body) {
   public record Diverged(List<Position> heads) implements Body {}
 
   /**
-   * The origin's other answer to a {@link Compare} in no session: the heads that are of its
-   * history, and those from before the history that it keeps.
+   * The other answer to a {@link Compare}, in no session: the heads that are of the sender's
+   * history and, from the origin alone, those from before the history that it keeps.
    */
   public record Compared(List<Position> same, List<Position> unknown) implements Body {}
 
