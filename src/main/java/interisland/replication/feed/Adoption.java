@@ -65,7 +65,7 @@ final class Adoption {
     boolean forked =
         (feed.forks.hasApex(zone.apex()) && !feed.forks.draining().contains(zone.apex()))
             || (listing != null && feed.forks.hasNumber(listing.id()));
-    if (!forked && !feed.offer.exists()) {
+    if (!forked && (!feed.offer.exists() || feed.forks.isParked(zone.apex()))) {
       return;
     }
     Long kept =

@@ -115,9 +115,7 @@ public final class Feeds implements StateModule<FeedCommand> {
     serving = new Serving(context, () -> registry().topology(), broadcast::servesNames);
     replicas = new Replicas(context, () -> registry().claims, broadcast);
     Branches branches = new Branches(context, replicas, serving);
-    heartbeats =
-        new Heartbeats(
-            context, serving, replicas, branches, () -> registry().topology(), broadcast);
+    heartbeats = new Heartbeats(context, serving, replicas, branches, this::registry, broadcast);
     publisher =
         new Publisher(
             context,

@@ -353,7 +353,7 @@ final class Inspector {
             && !feed.offer.awaitsAdoption(feed.epoch())
             && (!feed.listed()
                 || !feed.refills.isEmpty()
-                || !feed.forks.withdrawn().isEmpty()
+                || !feed.forks.withdrawn().stream().allMatch(feed.forks::isParked)
                 || !feed.forks.doubted().isEmpty()
                 || !feed.forks.draining().isEmpty()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());

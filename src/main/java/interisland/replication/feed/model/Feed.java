@@ -328,7 +328,8 @@ public final class Feed {
     return wants(apex)
         && zone != null
         && zone.info().origin().equals(origin)
-        && !forks.hasApex(apex);
+        && !forks.hasApex(apex)
+        && !forks.isParked(apex);
   }
 
   /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */

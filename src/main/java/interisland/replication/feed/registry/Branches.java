@@ -46,9 +46,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
       return !feed.refills.isOrdered(id);
     }
     Zone zone = requireNonNull(context.zone(apex));
-    if (!holdsNames(zone)
-        || feed.forks.unproven().has(apex)
-        || weigh(feed, zone, copy) != Proof.PARTS) {
+    if (!isToBeFollowed(feed, zone) || weigh(feed, zone, copy) != Proof.PARTS) {
       return false;
     }
     if (feed.held(id) != null) {
@@ -59,6 +57,13 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
       replicas.stopClock(feed, apex);
     }
     return true;
+  }
+
+  /** Whether the zone shows a version of this origin's own making. */
+  private static boolean isToBeFollowed(Feed feed, Zone zone) {
+    return holdsNames(zone)
+        && !feed.forks.unproven().has(zone.apex())
+        && !feed.forks.isCarried(zone.apex());
   }
 
   private static Proof weigh(Feed feed, Zone shown, FeedMessage.CopyEnd copy) {
@@ -112,7 +117,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
     Name apex = listing.apex();
     Zone old = requireNonNull(context.zone(apex));
     Unproven unproven = feed.forks.unproven();
-    boolean shown = holdsNames(old) && !unproven.has(apex);
+    boolean shown = isToBeFollowed(feed, old);
     if (feed.forks.hasNumber(listing.id()) || feed.lineage(apex).changed().isStart()) {
       unproven.remove(apex);
     } else if (!shown || weigh(feed, old, copy) == Proof.OPEN) {

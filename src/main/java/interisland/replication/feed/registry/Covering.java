@@ -36,7 +36,7 @@ public record Covering(
     }
     Listing listing = feed.catalog.get(apex);
     if (feed.forks.hasApex(apex)
-        || feed.forks.isWithdrawn(apex)
+        || (feed.forks.isWithdrawn(apex) && !feed.forks.isParked(apex))
         || feed.offer.epoch() > feed.epoch()
         || (listing != null && feed.forks.hasNumber(listing.id()))) {
       throw conflict(

@@ -7,7 +7,6 @@ import interisland.dns.Name;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
-import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.state.Intake;
 import interisland.replication.feed.state.Moment;
@@ -45,7 +44,7 @@ public final class Heartbeats {
   private final Serving serving;
   private final Replicas replicas;
   private final Branches branches;
-  private final Supplier<FeedTopology> topology;
+  private final Supplier<Registry> registry;
   private final FeedListener listener;
 
   public Heartbeats(
@@ -53,13 +52,13 @@ public final class Heartbeats {
       Serving serving,
       Replicas replicas,
       Branches branches,
-      Supplier<FeedTopology> topology,
+      Supplier<Registry> registry,
       FeedListener listener) {
     this.context = context;
     this.serving = serving;
     this.replicas = replicas;
     this.branches = branches;
-    this.topology = topology;
+    this.registry = registry;
     this.listener = listener;
   }
 
@@ -171,7 +170,7 @@ public final class Heartbeats {
     long earliest = Math.max(0, Math.max(feed.heartbeat.incomingDate(), last));
     feed.heartbeat.noteMadeAfter(Moment.of(earliest, replica));
     long stated = Math.min(beat.time(), earliest);
-    long time = topology.get().believed(feed.origin, stated, arrivedAt);
+    long time = registry.get().topology().believed(feed.origin, stated, arrivedAt);
     context.editor().setConfirmedAt(feed.origin, time);
     feed.heartbeat.compareClocks(beat.time(), time);
   }
@@ -281,6 +280,9 @@ public final class Heartbeats {
       }
       return false;
     }
+    if (!newEpoch && (successor == null || successor.hasMoved()) && carrying().park(feed, apex)) {
+      return false;
+    }
     Remnants remnants = new Remnants(context, replicas);
     if (successor == null && !newEpoch && remnants.outlasts(feed, apex, listTime(feed))) {
       return false;
@@ -301,11 +303,16 @@ public final class Heartbeats {
   }
 
   private void show(Feed feed, List<Listing> added, List<Listing> moved) {
+    added.forEach(listing -> carrying().listed(listing.apex()));
     added.forEach(listing -> replicas.place(feed, listing));
     moved.forEach(listing -> replicas.refresh(feed, listing));
     if (added.stream().anyMatch(feed::declines)) {
       feed.endSession(); // only an opening can tell the upstream not to send the zone
     }
+  }
+
+  private Carrying carrying() {
+    return new Carrying(context, registry.get(), replicas);
   }
 
   private void confirmRestore(Feed feed, long time) {

@@ -122,6 +122,9 @@ public final class Moves {
     }
     Name apex = zone.apex();
     Listing listing = feed.catalog.get(apex);
+    if (feed.forks.isCarried(apex) && !feed.forks.hasApex(apex)) {
+      return true;
+    }
     if (listing == null || feed.held(listing.id()) == null) {
       return feed.isSetAside(apex)
           && (!feed.forks.draining().contains(apex) || registry.topology().isIsland(feed.origin));
@@ -139,8 +142,12 @@ public final class Moves {
         && (feed.wants(apex) || ZonePattern.anyMatches(registry.settings.patterns, apex));
   }
 
-  /** Drops the withdrawn replicas that it no longer {@linkplain #keeps keeps}. */
+  /**
+   * Moves parked replicas on, and drops the withdrawn ones that it no longer {@linkplain #keeps
+   * keeps}.
+   */
   void dropUnwanted(Replicas replicas, Feed feed) {
+    new Carrying(context, registry, replicas).review(feed);
     for (Name apex : List.copyOf(feed.forks.withdrawn())) {
       Listing listing = feed.catalog.get(apex);
       if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {

@@ -93,6 +93,21 @@ public final class Replicas {
     }
     context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
     listener.zoneChanged(apex);
+    Listing listing = feed.forks.isCarried(apex) ? feed.catalog.get(apex) : null;
+    if (listing != null && feed.declines(listing)) {
+      feed.endSession(); // its copy may be on the way
+    }
+  }
+
+  /**
+   * Shows a carried replica as its new origin's first version. An island that was restored may have
+   * shown a later one, so it waits for the copy.
+   */
+  void showCarried(Feed feed, Name apex) {
+    if (!feed.recovery.followsRestore()) {
+      context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(false));
+      listener.zoneChanged(apex);
+    }
   }
 
   /** Withholds the whole replicas until they have caught up with a heartbeat made from now on. */
@@ -131,6 +146,9 @@ public final class Replicas {
     Name apex = listing.apex();
     Zone zone = context.zone(apex);
     boolean itsOwn = zone != null && zone.info().origin().equals(feed.origin);
+    if (itsOwn && feed.forks.isParked(apex)) {
+      return;
+    }
     if (itsOwn && !isEntitled(feed, apex) && claims.get().keeps(zone)) {
       withdraw(feed, apex);
     } else if (!isEntitled(feed, apex)
@@ -386,7 +404,7 @@ public final class Replicas {
     feed.holdings.put(id, new Holding(floor, List.of(), head.sequence()));
     feed.refills.end(id);
     feed.failures.forget(id);
-
+    feed.forks.endCarrying(listing.apex());
     feed.forks.removeNumber(id);
     feed.touched.add(id);
     refresh(feed, listing);

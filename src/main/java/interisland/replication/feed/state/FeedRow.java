@@ -208,4 +208,7 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedMap<Long, Comparisons.Comparison> comparisons = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Carried> carried = new TreeMap<>();
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       it lacked when it left the list.
  *   <li>A <em>withdrawn</em> replica is kept and not shown, as its origin has hidden, removed or
  *       lost the zone.
+ *   <li>A <em>carried</em> replica has left its origin's list, and no copy has replaced it yet. It
+ *       is no fork. See {@link interisland.replication.feed.registry.Carrying}.
  * </ul>
  */
 public final class Forks {
@@ -118,12 +120,34 @@ public final class Forks {
     return row.withdrawn.remove(apex);
   }
 
-  /** The replica has been emptied or removed, so its apex is not forked, doubted or withdrawn. */
+  public @Nullable Carried carried(Name apex) {
+    return row.carried.get(apex);
+  }
+
+  public boolean isCarried(Name apex) {
+    return row.carried.containsKey(apex);
+  }
+
+  /** Whether a carried replica waits for the list of its zone's holder. */
+  public boolean isParked(Name apex) {
+    return isCarried(apex) && isWithdrawn(apex) && !hasApex(apex);
+  }
+
+  public void carry(Name apex, Carried carried) {
+    row.carried.put(apex, carried);
+  }
+
+  public void endCarrying(Name apex) {
+    row.carried.remove(apex);
+  }
+
+  /** The replica has been emptied, removed or passed on, so none of this holds for its apex. */
   public void replicaGone(Name apex) {
     row.forkedPartials.remove(apex);
     row.doubted.remove(apex);
     row.draining.remove(apex);
     row.withdrawn.remove(apex);
+    row.carried.remove(apex);
   }
 
   public Unproven unproven() {

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.registry.Carrying;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.wire.Context;
@@ -18,7 +19,6 @@ import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Zone;
-import interisland.zone.ZoneInfo;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.delta.Series;
 import interisland.zone.journal.Draft;
@@ -73,7 +73,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     }
     if (part.isEnd()) {
       context.spendOnZones(1);
-      if (!passOn(feed, zone, part.onward())) {
+      if (!passOn(feed, zone, part.onward()) && !carrying().park(feed, part.apex())) {
         release(feed, part.apex());
       }
       context.send(
@@ -96,7 +96,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     if (apply(part)) {
       return;
     }
-    if (passedOn || last.shape().epoch() != feed.epoch()) {
+    if (passedOn || feed.forks.isCarried(part.apex()) || last.shape().epoch() != feed.epoch()) {
       // This origin began from another file, or an adoption has kept what only the replica has.
       release(feed, part.apex());
     } else {
@@ -114,21 +114,12 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
         || List.of(context.island(), feed.origin).contains(onward.island())) {
       return false;
     }
-    Name apex = zone.apex();
-    ZoneInfo info = zone.info();
-    Feed next = registry.follow(onward.island());
-    feed.forks.replicaGone(apex);
-    context
-        .ledger()
-        .passTo(
-            apex,
-            new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true),
-            onward.epoch());
-    var shape = new Listing.Shape(apex, onward.epoch(), info.staleAfterMs(), true);
-    next.forks.drain(new Listing(Control.Place.UNLISTED, shape, zone.head().sequence(), 0));
-    next.inquiries.resetTails();
-    replicas.withdraw(next, apex);
+    carrying().drainAt(feed, zone, registry.follow(onward.island()), onward.epoch());
     return true;
+  }
+
+  private Carrying carrying() {
+    return new Carrying(context, registry, replicas);
   }
 
   /** The whole message, once its last envelope has come. */
@@ -179,13 +170,19 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     return fits;
   }
 
-  /** Stops waiting for the tails of these zones, and returns whether any was awaited. */
+  /** Gives up these zones' draining and parked replicas, and returns whether there were any. */
   public boolean giveUp(Predicate<Name> chosen) {
     boolean any = false;
     for (Feed feed : List.copyOf(registry.feeds.values())) {
       for (Name apex : feed.forks.draining().stream().filter(chosen).toList()) {
         release(registry.follow(feed.origin), apex);
         any = true;
+      }
+      for (Name apex : feed.forks.withdrawn().stream().filter(chosen).toList()) {
+        if (feed.forks.isParked(apex)) {
+          carrying().giveUp(registry.follow(feed.origin), apex);
+          any = true;
+        }
       }
     }
     return any;

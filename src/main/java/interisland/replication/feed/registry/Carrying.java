@@ -1,0 +1,199 @@
+package interisland.replication.feed.registry;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.state.Carried;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
+import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Takes a subscriber's replica from one origin to the next. The replica is <em>carried</em> until
+ * the next origin's copy is in, since that origin may give the zone on first, and a tail is of no
+ * use without the version that it follows.
+ *
+ * <p>A carried replica is <em>parked</em>, and withheld, until the holder lists the zone. If the
+ * holder began with this version, the replica is then shown as the holder's. If it began with a
+ * later one, the replica first drains at the islands in between. It runs only while a command is
+ * applied.
+ */
+public record Carrying(Context context, Registry registry, Replicas replicas) {
+  /**
+   * Parks a replica that has all that its origin keeps, if the zone is wanted and may go on
+   * elsewhere or later. Returns whether it did.
+   */
+  public boolean park(Feed feed, Name apex) {
+    Zone zone = context.zone(apex);
+    Listing successor = feed.catalog.get(apex);
+    if (zone == null
+        || !zone.whole()
+        || !zone.info().origin().equals(feed.origin)
+        || zone.info().unsound()
+        || !isWanted(apex)
+        || (replicas.isEntitled(feed, apex) && (successor == null || !successor.hasMoved()))) {
+      return false;
+    }
+    var _ = feed.forks.endDraining(apex);
+    feed.forks.removeApex(apex);
+    feed.forks.carry(
+        apex, Carried.leaving(feed.forks.carried(apex), zone.head().sequence(), feed.origin));
+    replicas.withdraw(feed, apex);
+    return true;
+  }
+
+  private boolean isWanted(Name apex) {
+    return ZonePattern.anyMatches(registry.settings.patterns, apex);
+  }
+
+  /**
+   * Makes a replica the first version of an origin that the zone has left, and has it drain there.
+   */
+  public void drainAt(Feed feed, Zone zone, Feed next, long epoch) {
+    Name apex = zone.apex();
+    pass(feed, zone, next, epoch);
+    var shape = new Listing.Shape(apex, epoch, zone.info().staleAfterMs(), true);
+    next.forks.drain(new Listing(Control.Place.UNLISTED, shape, zone.head().sequence(), 0));
+    next.inquiries.resetTails();
+    replicas.withdraw(next, apex);
+  }
+
+  private void pass(Feed feed, Zone zone, Feed next, long epoch) {
+    Name apex = zone.apex();
+    Carried carried = feed.forks.carried(apex);
+    feed.forks.replicaGone(apex);
+    if (carried != null) {
+      next.forks.carry(apex, carried);
+    }
+    if (!next.equals(feed) || epoch != zone.head().epoch()) {
+      ZoneInfo info = zone.info();
+      context
+          .ledger()
+          .passTo(
+              apex,
+              new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true),
+              epoch);
+    }
+  }
+
+  /** Call it before a new listing is placed, so that the copy which follows can be taken. */
+  void listed(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
+    if (feed != null && feed.forks.isParked(apex)) {
+      var _ = settle(feed, apex);
+    }
+  }
+
+  /** At the end of a log entry, moves on each of a feed's parked replicas that can. */
+  void review(Feed feed) {
+    for (Name apex : List.copyOf(feed.forks.withdrawn())) {
+      if (feed.forks.isParked(apex) && settle(feed, apex)) {
+        placeAnew(apex);
+      }
+    }
+  }
+
+  /** Drops a parked replica, at an operator's order. */
+  public void giveUp(Feed feed, Name apex) {
+    replicas.remove(feed, apex);
+    placeAnew(apex);
+  }
+
+  private void placeAnew(Name apex) {
+    String holder = registry.tenures.deeds().holder(apex);
+    Feed feed = holder == null ? null : registry.find(holder);
+    Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+    if (feed != null && listing != null) {
+      replicas.place(feed, listing);
+      if (listing.shape().whole() && feed.takes(apex)) {
+        feed.endSession(); // its opening declined the zone
+      }
+    }
+  }
+
+  /** Returns false if the replica stays parked. */
+  private boolean settle(Feed parkedAt, Name apex) {
+    Zone zone = context.zone(apex);
+    Deed deed = registry.tenures.deeds().of(apex);
+    if (zone == null
+        || !zone.info().origin().equals(parkedAt.origin)
+        || deed == null
+        || !isWanted(apex)
+        || !isOtherIsland(deed.holder())) {
+      return drop(parkedAt, apex);
+    }
+    Carried carried = requireNonNull(parkedAt.forks.carried(apex));
+    if (carried.next() == null && !carried.asked().contains(deed.holder())) {
+      registry.follow(parkedAt.origin).forks.carry(apex, carried.heldBy(deed.holder()));
+    }
+    Feed holder = registry.feeds.get(deed.holder());
+    if (holder == null || !hasSpoken(holder, apex)) {
+      return false;
+    }
+    Listing listing = holder.catalog.get(apex);
+    return listing != null && listing.shape().whole()
+        ? goOn(registry.follow(parkedAt.origin), zone, deed, listing)
+        : drop(parkedAt, apex);
+  }
+
+  /** Whether the holder's list shows what has become of the zone. */
+  private boolean hasSpoken(Feed holder, Name apex) {
+    Listing nearest = Deeds.nearest(apex, holder.catalog::get);
+    return holder.listed()
+        && holder.wants(apex)
+        && !holder.incoming.isUnderWay()
+        && registry.claims.speaksFor(holder, apex)
+        && (nearest == null || !nearest.hasMoved());
+  }
+
+  private boolean goOn(Feed feed, Zone zone, Deed deed, Listing listing) {
+    Name apex = zone.apex();
+    Feed holder = registry.follow(deed.holder());
+    Resumptions told = holder.heartbeat.resumptions();
+    long sequence = zone.head().sequence();
+    long first = told.firstCopies().getOrDefault(apex, -1L);
+    Carried carried = requireNonNull(feed.forks.carried(apex));
+    if (first == sequence) {
+      feed.forks.carry(apex, carried.heldBy(holder.origin));
+      pass(feed, zone, holder, listing.shape().epoch());
+      replicas.showCarried(holder, apex);
+      return true;
+    }
+    boolean holderHasTail = told.tails().getOrDefault(apex, -1L) > sequence;
+    Optional<Feed> between =
+        Stream.of(carried.next(), deed.giver(), holder.origin)
+            .filter(Objects::nonNull)
+            .filter(island -> island.equals(holder.origin) ? holderHasTail : first > sequence)
+            .filter(island -> isOtherIsland(island) && !carried.asked().contains(island))
+            .findFirst()
+            .map(registry::follow);
+    between.ifPresent(next -> drainAt(feed, zone, next, epochAt(next, feed, zone)));
+    return between.isPresent() || drop(feed, apex);
+  }
+
+  /** A guess at the epoch of an origin's tail, whose first part corrects it. */
+  private static long epochAt(Feed next, Feed feed, Zone zone) {
+    return next.listed() && !next.equals(feed) ? next.epoch() : zone.head().epoch();
+  }
+
+  private boolean isOtherIsland(String party) {
+    return registry.topology().isIsland(party) && !party.equals(context.island());
+  }
+
+  private boolean drop(Feed feed, Name apex) {
+    replicas.remove(registry.follow(feed.origin), apex);
+    return true;
+  }
+}

@@ -1,0 +1,160 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.stream.Transport;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.zone.Zone;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subscriber keeps a moved zone's last version until the new island's copy is in. */
+class CarriedReplicaTest extends AbsentSubscriber {
+  @ParameterizedTest
+  @CsvSource({"0, titan", "3, titan", "3, earth", "3, titan earth", "0, titan luna"})
+  void aCutBetweenTwoMovesSkipsNothing(int before, String takers) {
+    hearOfTheOfferToLuna(before);
+    cutMarsOff();
+    addAtLuna();
+
+    assertMarsGetsEverySerial(moveOn(takers));
+    passAnHour();
+    assertNothingIsKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deeds", "lists", "both"})
+  void norDoesACutBetweenTheListAndTheCopy(String first) {
+    hearLunasListButNoCopy();
+    cutMarsOff();
+    sea.network.lost = _ -> false;
+    Island titan = moveOn("titan");
+
+    if (first.equals("deeds")) {
+      sea.couriers.release("mars");
+    } else if (first.equals("lists")) {
+      sea.network.open = (_, _) -> true;
+    }
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
+  @Test
+  void norDoesACutBetweenTheListAndTheDeed() {
+    startWithTitan();
+    sea.network.open = (_, _) -> true;
+    offer("luna");
+    cutMarsOff();
+    addAtLuna();
+
+    assertMarsGetsEverySerial(moveOn("titan"));
+  }
+
+  @Test
+  void theVersionIsWithheldWhileItIsAwaitedAndRaisesNoAlarm() {
+    hearOfTheOfferToLuna(2);
+    passAnHour();
+
+    assertThat(mars.zone(FARM).info().withheld()).isTrue();
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void itIsShownAtItsTrueAgeWhileTheCopyIsOnItsWay() {
+    hearLunasListButNoCopy();
+
+    Zone shown = mars.zone(FARM);
+    assertThat(shown.info().withheld()).isFalse();
+    assertThat(shown.info().origin()).isEqualTo("luna");
+    assertThat(shown.head().digest()).isEqualTo(luna.zone(FARM).head().digest());
+    assertThat(mars.ageMs(FARM)).isGreaterThan(200_000);
+  }
+
+  @Test
+  void butNotAtAnIslandThatMayHaveShownALaterOneBeforeARestore() {
+    hearOfTheOfferToLuna(2);
+    mars.restore();
+    sea.run(130_000);
+    sea.network.lost = AbsentSubscriber::isBulk;
+    addAtLuna();
+    luna.edit(FARM, 1, 30_000, 200);
+
+    assertThat(sea.scheduler.runUntil(() -> isShownBehind(luna), 130_000)).isFalse();
+  }
+
+  private boolean isShownBehind(Island origin) {
+    Zone zone = mars.zone(FARM);
+    return !zone.info().withheld() && !zone.head().equals(origin.zone(FARM).head());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hide", "give up", "unsubscribe", "refill"})
+  void itGoesOnceNoCopyCanFollow(String order) {
+    hearOfTheOfferToLuna(2);
+    switch (order) {
+      case "hide" -> luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+      case "give up" -> luna.order(new FeedCommand.GiveUp(APEX));
+      case "refill" -> mars.order(new FeedCommand.Refill(APEX));
+      default -> mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(FARM)));
+    }
+    sea.run(130_000);
+
+    assertThat(mars.zone(FARM)).matches(zone -> zone == null || !zone.whole());
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  void anotherFileAtTheNewIslandIsNoFork() {
+    hearOfTheOfferToLuna(2);
+
+    luna.replica.entry(() -> luna.create(FARM, 9, 50));
+    edit(luna, 2);
+
+    sea.awaitEqual(FARM, luna, mars);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  /** The zone is large enough for its copy to take the bulk lane. */
+  private void hearOfTheOfferToLuna(int editsBefore) {
+    startWithTitan();
+    reconnect();
+    earth.edit(FARM, 1, 400, 200);
+    sea.awaitEqual(FARM, earth, mars);
+    sea.run(70_000);
+    cutMarsOff();
+    edit(earth, editsBefore);
+    offer("luna");
+    reconnect();
+    mars.restart();
+  }
+
+  private void hearLunasListButNoCopy() {
+    hearOfTheOfferToLuna(2);
+    sea.network.lost = sent -> sent.channel() == Transport.Channel.COPY;
+    addAtLuna();
+    sea.run(70_000);
+    mars.restart();
+  }
+
+  private void addAtLuna() {
+    Zone export = earth.zone(FARM);
+    luna.replica.entry(() -> luna.install(export));
+    sea.run(10_000);
+  }
+
+  /** Each island changes the zone and gives it to the next. Returns the last. */
+  private Island moveOn(String takers) {
+    Island holder = luna;
+    for (String name : takers.split(" ", -1)) {
+      edit(holder, 2);
+      move(holder, sea.islands.get(name));
+      holder = sea.islands.get(name);
+    }
+    edit(holder, 2);
+    return holder;
+  }
+}
