@@ -27,6 +27,9 @@ final class Continuity implements Ledger.Listener {
     /** Zones of which an operator has ordered a full copy. */
     final Set<Name> refilled = new HashSet<>();
 
+    /** The zones that move, which the model leaves out. */
+    final Map<Name, MovedSerials> moving = new HashMap<>();
+
     private final Map<StateContext, Long> reached = new HashMap<>();
     private final Map<Log, Step> furthest = new HashMap<>();
     private final List<Loss> losses = new ArrayList<>();
@@ -81,6 +84,7 @@ final class Continuity implements Ledger.Listener {
 
   @Override
   public void committed(Name apex, Head before, Ledger.Owners owners) {
+    noteMoving(apex, false);
     if (model.has(apex) && isFirstToApply()) {
       Zone zone = requireNonNull(island.state().zones().snapshot().get(apex));
       notes.reached.put(new StateContext(log(), apex), zone.head().sequence());
@@ -89,8 +93,17 @@ final class Continuity implements Ledger.Listener {
 
   @Override
   public void replaced(Name apex) {
+    noteMoving(apex, true);
     if (model.has(apex) && isFirstToApply()) {
       referee.guard(() -> judge(apex, island.state().zones().snapshot().get(apex)));
+    }
+  }
+
+  private void noteMoving(Name apex, boolean replaced) {
+    MovedSerials serials = notes.moving.get(apex);
+    if (serials != null && isFirstToApply()) {
+      Zone zone = island.state().zones().snapshot().get(apex);
+      referee.guard(() -> serials.changed(machine.site, island, zone, replaced));
     }
   }
 

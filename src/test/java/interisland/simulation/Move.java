@@ -40,6 +40,7 @@ final class Move implements Story {
   private final boolean hides;
   private final MoveWatch watch;
   private final MovedSecrets secrets;
+  private final MovedSerials serials;
 
   /** The records that an island acknowledged, and that nobody deletes. */
   private final List<Rr> saved = new ArrayList<>();
@@ -61,6 +62,7 @@ final class Move implements Story {
     hides = zones.random.nextInt(4) == 0;
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
+    serials = zones.watchSerials(apex);
     source = home;
     target = home;
   }
@@ -77,6 +79,7 @@ final class Move implements Story {
       zones.changeSubscription(apex);
     } else if (draw < 4 && hides) {
       watch.mayHaveEnded();
+      serials.maySkip();
       sites.stream()
           .filter(this::holds)
           .forEach(zones.random.nextInt(5) > 0 ? secrets::hide : secrets::publish);

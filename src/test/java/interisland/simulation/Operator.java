@@ -68,6 +68,7 @@ final class Operator {
       trial.referee.note(order.toString());
       trial.requests.namesMayGo |= !(order instanceof FeedCommand.Subscribe);
       if (order instanceof FeedCommand.Dismiss dismiss) {
+        trial.histories.continuity.moving.values().forEach(MovedSerials::maySkip);
         // The dismissed island loses its history, and so may any that it is a hub for.
         trial.histories.continuity.historyMayBeGone(
             (at, origin) -> !at.equals(through.site.name()) && !origin.equals(dismiss.island()));
@@ -257,6 +258,7 @@ final class Operator {
 
     trial.resumption.restored(site);
     trial.hosts(site).holders.restored(backup.tickets);
+    trial.histories.continuity.moving.values().forEach(each -> each.restored(site, backup.taken));
     // Its own zones begin a new history, and as a hub or a subscriber it has gone back.
     trial.histories.continuity.historyMayBeGone((at, origin) -> !at.equals(origin));
     trial.requests.namesMayGo = true;

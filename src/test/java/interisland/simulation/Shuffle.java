@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import interisland.dtn.directory.DirectoryCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,11 +37,21 @@ final class Shuffle {
       shuffle();
       zones.desk(site).ifPresent(desk -> trial.operator.backUp(desk, () -> backedUp.add(true)));
       shuffle();
+      if (trial.faults.kinds.contains(Faults.Kind.KEY_ROTATION)) {
+        retireKeys();
+      }
       if (mayRestore && !backedUp.isEmpty() && zones.random.nextInt(4) > 0) {
         trial.operator.restore(site);
       }
     }
     shuffle();
+  }
+
+  /** Each island drops the copies that its old key sealed, a first copy among them. */
+  private void retireKeys() {
+    for (Site site : world.sites()) {
+      zones.order(site, new DirectoryCommand.Retire(false));
+    }
   }
 
   private void shuffle() {

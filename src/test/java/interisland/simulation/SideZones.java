@@ -64,6 +64,12 @@ final class SideZones {
     return apex + " 300 IN SOA ns.nowhere. root.nowhere. " + serial + " 60 60 60 300";
   }
 
+  /** Has the serials of a zone that moves judged. */
+  MovedSerials watchSerials(Name apex) {
+    return trial.histories.continuity.moving.computeIfAbsent(
+        apex, _ -> new MovedSerials(this, apex));
+  }
+
   boolean hasRestored() {
     return trial.operator.hasRestored();
   }

@@ -1,0 +1,134 @@
+package interisland.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.health.Refusal;
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
+import interisland.node.gateway.Island;
+import interisland.zone.Zone;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees that no subscriber skips a serial of a zone that {@linkplain Move moves}, and that the
+ * authority would not remove an island whose changes a subscriber still lacks (P4).
+ */
+final class MovedSerials {
+  /** The sequences that an island gave the zone when it last held it, under a deed of that age. */
+  private record Stay(long since, long first, long last) {}
+
+  private final SideZones zones;
+  private final Name apex;
+  private final Map<Site, Long> reached = new HashMap<>();
+  private final Map<Site, Stay> stays = new HashMap<>();
+
+  /** By island, the place in its log from which it has not held the zone, if it does not. */
+  private final Map<Site, Bars.Place> freeSince = new HashMap<>();
+
+  /** These have gone back to a place that no origin need keep the history for. */
+  private final Set<Site> restored = new HashSet<>();
+
+  private boolean maySkip;
+
+  MovedSerials(SideZones zones, Name apex) {
+    this.zones = zones;
+    this.apex = apex;
+    zones.world.outside.repeat(20, this::look);
+  }
+
+  /** An operator has given an order that may skip serials. */
+  void maySkip() {
+    maySkip = true;
+  }
+
+  /** A restore loses the zone's history only if the island held the zone in or after its backup. */
+  void restored(Site site, Bars.Place backup) {
+    Bars.Place since = freeSince.remove(site);
+    restored.add(site);
+    maySkip |= since == null || since.compareTo(backup) > 0;
+  }
+
+  /** The island has changed, replaced or removed the zone. */
+  void changed(Site site, Island island, @Nullable Zone zone, boolean replaced) {
+    boolean own = zone != null && zone.info().origin().equals(site.name());
+    if (zone != null && own) {
+      freeSince.remove(site);
+      long sequence = zone.head().sequence();
+      Stay stay = replaced ? null : stays.get(site);
+      stays.put(
+          site, new Stay(deed(island).since(), stay == null ? sequence : stay.first, sequence));
+    }
+    if (own
+        || deed(island).holder().equals(site.name())
+        || !ZonePattern.anyMatches(island.feeds().status().patterns(), apex)) {
+      reached.remove(site);
+    } else if (zone != null && zone.whole()) {
+      long sequence = zone.head().sequence();
+      Long before = reached.put(site, sequence);
+      zones.referee.require(
+          !replaced || before == null || sequence <= before || isExcused(site),
+          Invariant.P4_EVERY_SERIAL_IN_ORDER,
+          () -> "%s skipped from #%d to #%d of %s".formatted(site.name(), before, sequence, apex));
+    }
+  }
+
+  private boolean isExcused(Site site) {
+    return maySkip || restored.contains(site);
+  }
+
+  private void look() {
+    for (Machine machine : zones.world.machines().filter(Machine::serves).toList()) {
+      Island island = machine.gateway().island();
+      Deed deed = deed(island);
+      if (deed.holder().equals(machine.site.name())) {
+        freeSince.remove(machine.site);
+        reached.remove(machine.site); // it takes the zone from a file
+      } else if (island.state().leads()) {
+        freeSince.putIfAbsent(
+            machine.site, new Bars.Place(island.state().epoch(), island.state().position()));
+      }
+      if (machine.site.equals(zones.world.sites().getFirst())) {
+        zones.world.sites().forEach(giver -> judgeRemoval(machine, deed, giver));
+      }
+    }
+  }
+
+  private void judgeRemoval(Machine authority, Deed deed, Site giver) {
+    Stay stay = stays.get(giver);
+    if (stay == null
+        || stay.first == stay.last
+        || stay.since >= deed.since()
+        || giver.equals(authority.site)
+        || giver.name().equals(deed.holder())) {
+      return;
+    }
+    for (Site site : zones.world.sites()) {
+      zones.referee.require(
+          reached.getOrDefault(site, Long.MAX_VALUE) >= stay.last
+              || site.equals(giver)
+              || isExcused(site)
+              || objection(authority, giver).isPresent(),
+          Invariant.P4_EVERY_SERIAL_IN_ORDER,
+          () -> authority + " would remove " + giver.name() + ", which " + site.name() + " needs");
+    }
+  }
+
+  private static Optional<String> objection(Machine authority, Site giver) {
+    try {
+      authority.gateway().island().feeds().retirement().requireDispensable(giver.name());
+      return Optional.empty();
+    } catch (Refusal refusal) {
+      return Optional.of(refusal.getMessage());
+    }
+  }
+
+  private Deed deed(Island island) {
+    return requireNonNull(island.directory().federation().deeds().of(apex));
+  }
+}
