@@ -233,6 +233,7 @@ final class Move implements Story {
 
   private void open(Site site) {
     if (secrets.repeatAt(site)) {
+      serials.opened(site);
       zones.order(site, new FeedCommand.Open(List.of(apex)));
     }
   }

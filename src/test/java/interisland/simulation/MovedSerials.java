@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.node.gateway.Island;
@@ -11,6 +12,7 @@ import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class MovedSerials {
   /** The sequences that an island gave the zone when it last held it, under a deed of that age. */
-  private record Stay(long since, long first, long last) {}
+  private record Stay(long since, long first, long last, Set<Site> subscribers) {}
 
   private final SideZones zones;
   private final Name apex;
   private final Map<Site, Long> reached = new HashMap<>();
+  private final Map<Site, Rr> soas = new HashMap<>();
   private final Map<Site, Stay> stays = new HashMap<>();
 
   /** By island, the place in its log from which it has not held the zone, if it does not. */
@@ -34,6 +37,10 @@ final class MovedSerials {
   /** These have gone back to a place that no origin need keep the history for. */
   private final Set<Site> restored = new HashSet<>();
 
+  /** The islands that have changed the zone while their suffix was closed. */
+  private final Set<Site> changers = new HashSet<>();
+
+  private final Set<Site> opened = new HashSet<>();
   private boolean maySkip;
 
   MovedSerials(SideZones zones, Name apex) {
@@ -47,6 +54,11 @@ final class MovedSerials {
     maySkip = true;
   }
 
+  /** An operator's order publishes only the present version, and none from while it was closed. */
+  void opened(Site site) {
+    opened.add(site);
+  }
+
   /** A restore loses the zone's history only if the island held the zone in or after its backup. */
   void restored(Site site, Bars.Place backup) {
     Bars.Place since = freeSince.remove(site);
@@ -58,28 +70,42 @@ final class MovedSerials {
   void changed(Site site, Island island, @Nullable Zone zone, boolean replaced) {
     boolean own = zone != null && zone.info().origin().equals(site.name());
     if (zone != null && own) {
+      if (island.suffixes().isClosed(apex)) {
+        changers.add(site);
+      }
       freeSince.remove(site);
       long sequence = zone.head().sequence();
       Stay stay = replaced ? null : stays.get(site);
       stays.put(
-          site, new Stay(deed(island).since(), stay == null ? sequence : stay.first, sequence));
+          site,
+          new Stay(
+              deed(island).since(),
+              stay == null ? sequence : stay.first,
+              sequence,
+              new HashSet<>(reached.keySet())));
     }
     if (own
         || deed(island).holder().equals(site.name())
         || !ZonePattern.anyMatches(island.feeds().status().patterns(), apex)) {
-      reached.remove(site);
+      forget(site);
     } else if (zone != null && zone.whole()) {
       long sequence = zone.head().sequence();
       Long before = reached.put(site, sequence);
+      boolean sameSerial = Objects.equals(soas.put(site, zone.soa()), zone.soa());
       zones.referee.require(
-          !replaced || before == null || sequence <= before || isExcused(site),
+          !replaced || before == null || sequence <= before || sameSerial || isExcused(site),
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
           () -> "%s skipped from #%d to #%d of %s".formatted(site.name(), before, sequence, apex));
     }
   }
 
+  private void forget(Site subscriber) {
+    reached.remove(subscriber);
+    stays.values().forEach(stay -> stay.subscribers.remove(subscriber));
+  }
+
   private boolean isExcused(Site site) {
-    return maySkip || restored.contains(site);
+    return maySkip || restored.contains(site) || opened.stream().anyMatch(changers::contains);
   }
 
   private void look() {
@@ -88,7 +114,7 @@ final class MovedSerials {
       Deed deed = deed(island);
       if (deed.holder().equals(machine.site.name())) {
         freeSince.remove(machine.site);
-        reached.remove(machine.site); // it takes the zone from a file
+        forget(machine.site); // it takes the zone from a file
       } else if (island.state().leads()) {
         freeSince.putIfAbsent(
             machine.site, new Bars.Place(island.state().epoch(), island.state().position()));
@@ -108,10 +134,9 @@ final class MovedSerials {
         || giver.name().equals(deed.holder())) {
       return;
     }
-    for (Site site : zones.world.sites()) {
+    for (Site site : zones.world.sites().stream().filter(stay.subscribers::contains).toList()) {
       zones.referee.require(
-          reached.getOrDefault(site, Long.MAX_VALUE) >= stay.last
-              || site.equals(giver)
+          reached.get(site) >= stay.last
               || isExcused(site)
               || objection(authority, giver).isPresent(),
           Invariant.P4_EVERY_SERIAL_IN_ORDER,

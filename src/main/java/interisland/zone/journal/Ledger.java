@@ -71,6 +71,12 @@ public interface Ledger {
           Arrays.copyOf(head.digest(), CHECK_BYTES));
     }
 
+    /** The head that a version has as the first of a history in this epoch. */
+    public static Head firstHead(Name apex, long epoch, Head version) {
+      byte[] digest = version.digest();
+      return new Head(epoch, version.sequence(), Heads.firstChain(apex, epoch, digest), digest);
+    }
+
     /** The whole of a head that may be brief. Refuses one that is not this copy's. */
     Head complete(Head head) {
       int stated = head.digest().length;
@@ -128,8 +134,8 @@ public interface Ledger {
    */
   void goOn(Copy copy, ZoneInfo info, Head head);
 
-  /** Makes a whole zone the first version of another origin's epoch. Its history goes on. */
-  void passTo(Name apex, ZoneInfo info, long epoch);
+  /** Gives a whole zone another origin's head for the same version. Its history goes on. */
+  void passTo(Name apex, ZoneInfo info, Head head);
 
   /**
    * Starts changes to a whole zone, and ends any other draft of it. A draft that is not committed

@@ -141,14 +141,9 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
-  public void passTo(Name apex, ZoneInfo info, long epoch) {
+  public void passTo(Name apex, ZoneInfo info, Head head) {
     unstage(apex);
-    Zone zone = whole(apex);
-    byte[] digest = zone.head().digest();
-    zones.advance(
-        apex,
-        requireNonNull(zone.soa()),
-        new Head(epoch, zone.head().sequence(), Heads.firstChain(apex, epoch, digest), digest));
+    zones.advance(apex, requireNonNull(whole(apex).soa()), head);
     zones.setInfo(apex, info);
   }
 

@@ -278,8 +278,8 @@ class ForgeryTest {
     sea.awaitEqual("bank.earth", earth, ceres);
     sea.offer("bank.earth", "hub");
     sea.run(5000);
-    assertThat(ceres.zone("bank.earth").info().origin()).isEqualTo("hub");
-    assertThat(ceres.zone("bank.earth").size()).isZero();
+    assertThat(ceres.zone("bank.earth").info().withheld()).isTrue();
+    assertThat(ceres.zones().claim(Name.of("bank.earth")).island()).isEqualTo("hub");
     hub.add("bank.earth", 9);
     sea.run(5000);
     // Both origins gave serial 1 to different records.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Title;
@@ -193,12 +194,17 @@ public record Giving(Context context, Registry registry) {
     List<FollowerTable.Followed> followed = new ArrayList<>();
     for (Papers.Apex apex : apexes) {
       Zone zone = context.zone(apex.name());
-      List<String> islands = List.copyOf(registry.holders(apex.name()).keySet());
-      if (apex.promise() != null && !islands.isEmpty()) {
-        long sequence =
-            zone != null && isCurrent(zone)
-                ? zone.head().sequence()
-                : serials.inheritedSequence(apex.name());
+      List<String> islands = new ArrayList<>(registry.holders(apex.name()).keySet());
+      if (registry.tenures.awaited().containsKey(apex.name())
+          && ZonePattern.anyMatches(registry.settings.patterns, apex.name())) {
+        islands.add(context.island()); // we pass on a zone that we subscribe to, and never added
+      }
+      long sequence =
+          zone != null && isCurrent(zone)
+              ? zone.head().sequence()
+              : serials.inheritedSequence(apex.name());
+      // Islands that subscribe later rely on the sequence too, if the zone comes back here.
+      if (apex.promise() != null && (sequence > 0 || !islands.isEmpty())) {
         followed.add(
             new FollowerTable.Followed(apex.name(), sequence, strand(apex.name()), islands));
       }

@@ -93,12 +93,13 @@ public record Retirement(Context context, Registry registry) {
     context.send(authority, new Control(context.island(), 0, answer));
   }
 
-  /** The tail of a zone that is still ours would go with the zone, and does not count. */
+  /** The tail of a zone that has never left would go with the zone, and does not count. */
   private Control.Needed answer(long deeds) {
     for (var each : registry.own().tails.all().entrySet()) {
       Name apex = each.getKey();
       if (!each.getValue().withdrawn()
-          && !context.island().equals(registry.tenures.deeds().holder(apex))) {
+          && (each.getValue().taker() != null
+              || !context.island().equals(registry.tenures.deeds().holder(apex)))) {
         Optional<String> island = others(each.getValue().islands().keySet(), "").findFirst();
         if (island.isPresent()) {
           return new Control.Needed(deeds, new Control.Lack(apex, island.get()));

@@ -10,14 +10,16 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.state.Carried;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
-import interisland.replication.feed.wire.Resumptions;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.journal.Ledger;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a subscriber's replica from one origin to the next. The replica is <em>carried</em> until
@@ -33,24 +35,42 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   /**
    * Parks a replica that has all that its origin keeps, if the zone is wanted and may go on
    * elsewhere or later. Returns whether it did.
+   *
+   * @param successor the origin's new listing at the apex
    */
-  public boolean park(Feed feed, Name apex) {
+  public boolean park(Feed feed, Name apex, @Nullable Listing successor) {
     Zone zone = context.zone(apex);
-    Listing successor = feed.catalog.get(apex);
     if (zone == null
         || !zone.whole()
         || !zone.info().origin().equals(feed.origin)
         || zone.info().unsound()
         || !isWanted(apex)
-        || (replicas.isEntitled(feed, apex) && (successor == null || !successor.hasMoved()))) {
+        || !mayHaveMoved(feed, zone, successor)) {
       return false;
     }
     var _ = feed.forks.endDraining(apex);
     feed.forks.removeApex(apex);
-    feed.forks.carry(
-        apex, Carried.leaving(feed.forks.carried(apex), zone.head().sequence(), feed.origin));
+    Carried carried = feed.forks.carried(apex);
+    if (carried == null || carried.head().sequence() != zone.head().sequence()) {
+      feed.forks.carry(apex, new Carried(feed.origin, zone.head()));
+    }
     replicas.withdraw(feed, apex);
     return true;
+  }
+
+  /** A zone that its origin lists again has been away if that begins past the end of its tail. */
+  private boolean mayHaveMoved(Feed feed, Zone zone, @Nullable Listing successor) {
+    Name apex = zone.apex();
+    return !replicas.isEntitled(feed, apex)
+        || (successor != null
+            && (successor.hasMoved()
+                || feed.forks.isCarried(apex)
+                || (feed.heartbeat.resumptions().tails().containsKey(apex)
+                    && firstCopy(feed, apex) > zone.head().sequence())));
+  }
+
+  private static long firstCopy(Feed feed, Name apex) {
+    return feed.heartbeat.resumptions().firstCopies().getOrDefault(apex, Cursor.NONE);
   }
 
   private boolean isWanted(Name apex) {
@@ -76,15 +96,20 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     if (carried != null) {
       next.forks.carry(apex, carried);
     }
-    if (!next.equals(feed) || epoch != zone.head().epoch()) {
-      ZoneInfo info = zone.info();
-      context
-          .ledger()
-          .passTo(
-              apex,
-              new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true),
-              epoch);
+    Head head = zone.head();
+    if (carried != null
+        && carried.maker().equals(next.origin)
+        && carried.head().sequence() == head.sequence()
+        && carried.head().epoch() == epoch) {
+      head = carried.head();
+    } else if (!next.equals(feed) || epoch != head.epoch()) {
+      head = Ledger.Copy.firstHead(apex, epoch, head);
     }
+    ZoneInfo info = zone.info();
+    context
+        .ledger()
+        .passTo(
+            apex, new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true), head);
   }
 
   /** Call it before a new listing is placed, so that the copy which follows can be taken. */
@@ -135,8 +160,11 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       return drop(parkedAt, apex);
     }
     Carried carried = requireNonNull(parkedAt.forks.carried(apex));
-    if (carried.next() == null && !carried.asked().contains(deed.holder())) {
-      registry.follow(parkedAt.origin).forks.carry(apex, carried.heldBy(deed.holder()));
+    if (!deed.holder().equals(parkedAt.origin) && deed.since() != carried.generation()) {
+      registry
+          .follow(parkedAt.origin)
+          .forks
+          .carry(apex, carried.heldBy(deed.holder(), deed.since()));
     }
     Feed holder = registry.feeds.get(deed.holder());
     if (holder == null || !hasSpoken(holder, apex)) {
@@ -161,26 +189,46 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   private boolean goOn(Feed feed, Zone zone, Deed deed, Listing listing) {
     Name apex = zone.apex();
     Feed holder = registry.follow(deed.holder());
-    Resumptions told = holder.heartbeat.resumptions();
     long sequence = zone.head().sequence();
-    long first = told.firstCopies().getOrDefault(apex, -1L);
+    long first = firstCopy(holder, apex);
     Carried carried = requireNonNull(feed.forks.carried(apex));
+    Carried now = carried.heldBy(holder.origin, deed.since());
     if (first == sequence) {
-      feed.forks.carry(apex, carried.heldBy(holder.origin));
+      feed.forks.carry(apex, now);
       pass(feed, zone, holder, listing.shape().epoch());
       replicas.showCarried(holder, apex);
       return true;
     }
-    boolean holderHasTail = told.tails().getOrDefault(apex, -1L) > sequence;
-    Optional<Feed> between =
-        Stream.of(carried.next(), deed.giver(), holder.origin)
-            .filter(Objects::nonNull)
-            .filter(island -> island.equals(holder.origin) ? holderHasTail : first > sequence)
-            .filter(island -> isOtherIsland(island) && !carried.asked().contains(island))
-            .findFirst()
-            .map(registry::follow);
-    between.ifPresent(next -> drainAt(feed, zone, next, epochAt(next, feed, zone)));
-    return between.isPresent() || drop(feed, apex);
+    Optional<String> between =
+        Stream.concat(
+                first > sequence ? islandsBefore(deed, carried) : Stream.empty(),
+                islandsWithTail(apex, sequence))
+            .filter(island -> isOtherIsland(island) && !now.asked().contains(island))
+            .findFirst();
+    if (between.isEmpty()) {
+      return drop(feed, apex);
+    }
+    Feed next = registry.follow(between.get());
+    feed.forks.carry(apex, now.asking(next.origin));
+    drainAt(feed, zone, next, epochAt(next, feed, zone));
+    return true;
+  }
+
+  /**
+   * The islands that are known to have had the zone between the replica's origin and the holder.
+   */
+  private static Stream<String> islandsBefore(Deed deed, Carried carried) {
+    return Stream.concat(
+            carried.holders().stream(),
+            Stream.of(deed.giver()).filter(giver -> !giver.equals(carried.maker())))
+        .filter(island -> !island.equals(deed.holder()));
+  }
+
+  /** The islands whose lists name a tail that goes past this sequence. */
+  private Stream<String> islandsWithTail(Name apex, long sequence) {
+    return registry.feeds.values().stream()
+        .filter(each -> each.heartbeat.resumptions().tails().getOrDefault(apex, -1L) > sequence)
+        .map(each -> each.origin);
   }
 
   /** A guess at the epoch of an origin's tail, whose first part corrects it. */

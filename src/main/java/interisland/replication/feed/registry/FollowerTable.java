@@ -39,6 +39,12 @@ public record FollowerTable(List<String> islands, List<Row> zones) {
         .toList();
   }
 
+  /** The table without the zones that have no followers, or null if there are none such. */
+  @Nullable FollowerTable shortened() {
+    List<Row> rows = zones.stream().filter(row -> row.islands.length > 0).toList();
+    return rows.size() < zones.size() ? new FollowerTable(islands, rows) : null;
+  }
+
   private List<String> named(Row row) {
     return BitSet.valueOf(row.islands).get(0, islands.size()).stream()
         .mapToObj(islands::get)

@@ -280,7 +280,7 @@ public final class Heartbeats {
       }
       return false;
     }
-    if (!newEpoch && (successor == null || successor.hasMoved()) && carrying().park(feed, apex)) {
+    if (!newEpoch && carrying().park(feed, apex, successor)) {
       return false;
     }
     Remnants remnants = new Remnants(context, replicas);

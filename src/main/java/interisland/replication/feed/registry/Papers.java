@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param closed whether nothing under the suffix may leave until the taker's operator says so
  * @param hidden the patterns that hide zones under the suffix
- * @param followed the zones that other islands hold whole. The papers of 0.5.0 give null
+ * @param followed the zones' sequences, and the islands that hold them whole. The papers of 0.5.0
+ *     give null
  * @param settings those of the zones that have unusual ones. The papers of 0.5.0 give null
  * @param overlapped the zones at whose apex a zone above has a name too. The papers of 0.5.0 give
  *     null
@@ -106,7 +107,8 @@ public record Papers(
   public byte @Nullable [] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
     if (plain.length > Directory.MAX_PAPERS_BYTES && followed != null) {
-      return new Papers(closed, hidden, apexes, null, settings, overlapped).toBytes();
+      return new Papers(closed, hidden, apexes, followed.shortened(), settings, overlapped)
+          .toBytes();
     }
     if (plain.length > Directory.MAX_PAPERS_BYTES && settings != null) {
       return new Papers(closed, hidden, apexes).toBytes();

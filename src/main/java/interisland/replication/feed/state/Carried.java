@@ -1,31 +1,35 @@
 package interisland.replication.feed.state;
 
+import interisland.zone.Head;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of the way that a carried replica's zone has taken.
  *
- * @param next the first island that was seen to hold the zone after this version
- * @param asked the islands that have nothing to follow this sequence
+ * @param maker the origin that gave the replica its last transaction or copy
+ * @param head the replica's head there, which that origin takes up if the zone comes back unchanged
+ * @param holders the islands that were seen to hold the zone afterwards, in order
+ * @param generation of the deed that was last seen
+ * @param asked the islands that have been asked, under that deed, for what follows
  */
-public record Carried(long sequence, @Nullable String next, List<String> asked) {
-  /** The replica has all that this origin keeps. */
-  public static Carried leaving(@Nullable Carried before, long sequence, String origin) {
-    return before == null || before.sequence != sequence
-        ? new Carried(sequence, null, List.of(origin))
-        : new Carried(
-            sequence,
-            origin.equals(before.next) ? null : before.next,
-            Stream.concat(before.asked.stream(), Stream.of(origin)).distinct().toList());
+public record Carried(
+    String maker, Head head, List<String> holders, long generation, List<String> asked) {
+  public Carried(String maker, Head head) {
+    this(maker, head, List.of(), 0, List.of());
   }
 
-  /** This island holds the zone, and may change it. */
-  public Carried heldBy(String holder) {
+  /** After another deed, any island may have more to give. */
+  public Carried heldBy(String holder, long since) {
     return new Carried(
-        sequence,
-        next == null ? holder : next,
-        asked.stream().filter(each -> !each.equals(holder)).toList());
+        maker, head, with(holders, holder), since, since == generation ? asked : List.of());
+  }
+
+  public Carried asking(String island) {
+    return new Carried(maker, head, holders, generation, with(asked, island));
+  }
+
+  private static List<String> with(List<String> islands, String island) {
+    return Stream.concat(islands.stream(), Stream.of(island)).distinct().toList();
   }
 }

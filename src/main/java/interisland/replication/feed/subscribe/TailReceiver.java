@@ -18,6 +18,7 @@ import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.ScriptReader;
 import interisland.zone.delta.Series;
@@ -73,7 +74,8 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     }
     if (part.isEnd()) {
       context.spendOnZones(1);
-      if (!passOn(feed, zone, part.onward()) && !carrying().park(feed, part.apex())) {
+      if (!passOn(feed, zone, part.onward())
+          && !carrying().park(feed, part.apex(), feed.catalog.get(part.apex()))) {
         release(feed, part.apex());
       }
       context.send(
@@ -91,7 +93,8 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
         && sender.epoch() != zone.head().epoch()
         && last.sequence() == part.after()) {
       // This origin has been restored since it made these transactions.
-      context.ledger().passTo(part.apex(), zone.info(), sender.epoch());
+      Head first = Ledger.Copy.firstHead(part.apex(), sender.epoch(), zone.head());
+      context.ledger().passTo(part.apex(), zone.info(), first);
     }
     if (apply(part)) {
       return;
