@@ -43,15 +43,34 @@ class CarriedReplicaTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(titan);
   }
 
-  @Test
-  void norDoesACutBetweenTheListAndTheDeed() {
-    startWithTitan();
+  @ParameterizedTest
+  @ValueSource(strings = {"titan", "titan vesta"})
+  void norDoesACutBetweenTheListAndTheDeed(String takers) {
+    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars", "earth-titan", "earth-vesta");
+    sea.found("titan");
+    sea.found("vesta");
+    foundAndCutMarsOff();
     sea.network.open = (_, _) -> true;
     offer("luna");
     cutMarsOff();
     addAtLuna();
 
-    assertMarsGetsEverySerial(moveOn("titan"));
+    assertMarsGetsEverySerial(moveOn(takers));
+  }
+
+  @Test
+  void aGiverThatWasSwitchedOffHoldsUpNoZoneThatChangedWhileItWasHidden() {
+    hearOfTheOfferToLuna(2);
+    cutMarsOff();
+    addAtLuna();
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    luna.edit(FARM);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+
+    sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
+    sea.run(70_000);
+
+    sea.awaitEqual(FARM, luna, mars);
   }
 
   @Test

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
+import interisland.federation.Title;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.state.Carried;
 import interisland.replication.feed.wire.Context;
@@ -215,12 +216,17 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   }
 
   /**
-   * The islands that are known to have had the zone between the replica's origin and the holder.
+   * The islands that may have had the zone between the replica's maker and the holder, likeliest
+   * first. There are none if the maker gave it straight to the holder.
    */
-  private static Stream<String> islandsBefore(Deed deed, Carried carried) {
-    return Stream.concat(
-            carried.holders().stream(),
-            Stream.of(deed.giver()).filter(giver -> !giver.equals(carried.maker())))
+  private Stream<String> islandsBefore(Deed deed, Carried carried) {
+    Title title = registry.topology().federation.title(deed.suffix());
+    Stream<String> unseen =
+        title == null || deed.giver().equals(carried.maker()) || deed.giver().equals(Deed.NOBODY)
+            ? Stream.empty()
+            : Stream.concat(Stream.of(deed.giver()), title.islands().stream())
+                .filter(island -> !island.equals(carried.maker()));
+    return Stream.concat(carried.holders().stream(), unseen)
         .filter(island -> !island.equals(deed.holder()));
   }
 
