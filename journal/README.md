@@ -127,6 +127,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 | [cuts](cuts.md) | denying a name only where no zone can lie between |
 | [subscribers-through-a-move](subscribers-through-a-move.md) | skipping no serial when a zone moves |
+| [mending-moves](mending-moves.md) | first copies from history, tails through a restore, and carried replicas |
+| [removing-a-giver](removing-a-giver.md) | how any authority knows that a zone's old island may go |
+| [comparing-before-a-copy](comparing-before-a-copy.md) | putting off a hub's copy until the fetched names are compared |
 | [lost-hides](lost-hides.md) | a `hide` that a restore forgot |
 | [witnesses](witnesses.md) | whom a restored island hears before it publishes, and why `resume` waits for every gateway |
 
