@@ -172,7 +172,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       return false;
     }
     Listing listing = holder.catalog.get(apex);
-    return listing != null && listing.shape().whole()
+    return (listing != null && listing.shape().whole())
         ? goOn(registry.follow(parkedAt.origin), zone, deed, listing)
         : drop(parkedAt, apex);
   }
