@@ -13,6 +13,7 @@ final class TableZones implements Zones {
   private final NameTrie<Claim> claims;
   private final NameTrie<List<Caveat>> caveats;
   private final Map<String, Long> confirmations;
+  private final long unmeasuredOutage;
   private final Ancestors aboveZones;
   private final Ancestors aboveClaims;
 
@@ -30,6 +31,7 @@ final class TableZones implements Zones {
     this.claims = claims;
     this.caveats = caveats;
     this.confirmations = confirmations;
+    unmeasuredOutage = confirmations.getOrDefault(OUTAGE_SOURCE, 0L);
   }
 
   @Override
@@ -87,6 +89,11 @@ final class TableZones implements Zones {
   public long confirmedAt(String origin) {
     Long time = confirmations.get(origin);
     return time == null ? 0 : time;
+  }
+
+  @Override
+  public long unmeasuredOutage() {
+    return unmeasuredOutage;
   }
 
   List<TableZone> zones() {

@@ -12,6 +12,9 @@ public interface Zones {
   /** The confirmation time of an island's own zones, which have no age. */
   long ALWAYS = Long.MAX_VALUE;
 
+  /** The name under which {@link #confirmedAt} keeps the {@link #unmeasuredOutage}. */
+  String OUTAGE_SOURCE = " outage";
+
   @Nullable Zone get(Name apex);
 
   /**
@@ -61,9 +64,20 @@ public interface Zones {
     } else if (time == ZoneInfo.WITH_REPLIES) {
       time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
     }
-    // A confirmation in the future was timed by a wrong clock, and vouches for nothing.
-    return time == ALWAYS ? 0 : Math.abs(now - time);
+    return time == ALWAYS ? 0 : ageMs(zone, time, now);
   }
+
+  /** The age of a zone's data that was confirmed at a time. An unknown age is twice the bound. */
+  default long ageMs(Zone zone, long confirmedAt, long now) {
+    // A confirmation in the future was timed by a wrong clock, and vouches for nothing.
+    long ageMs = Math.abs(now - confirmedAt);
+    return unmeasuredOutage() == 0 || confirmedAt > unmeasuredOutage()
+        ? ageMs
+        : Math.max(ageMs, now - zone.info().pastBoundAt(now));
+  }
+
+  /** The time after which the island may have been off for longer than its clocks show, or 0. */
+  long unmeasuredOutage();
 
   default boolean isStale(Zone zone, long now) {
     return zone.info().isStaleAt(ageMs(zone, now));

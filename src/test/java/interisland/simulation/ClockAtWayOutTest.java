@@ -10,6 +10,7 @@ import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.ScriptedDialer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,22 @@ class ClockAtWayOutTest {
     world.run(10_000);
 
     assertThat(isRefused(ticket)).isTrue();
+  }
+
+  @Test
+  void aZoneIsStaleAfterAnOutageThatTheClocksHideUntilItIsConfirmedAgain() {
+    earth.forEach(machine -> machine.clockErrorMs = -400 * World.DAY);
+    restart();
+    var state = earth.getFirst().gateway().island().state();
+    BooleanSupplier stale =
+        () -> {
+          var zones = state.view().zones();
+          var zone = zones.get(APEX);
+          return zone != null && zones.isStale(zone, state.clock().now());
+        };
+
+    assertThat(world.runUntil(stale, 10_000)).isTrue();
+    assertThat(world.runUntil(() -> !stale.getAsBoolean(), 5000)).isTrue();
   }
 
   @Test

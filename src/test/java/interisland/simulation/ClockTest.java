@@ -40,10 +40,14 @@ class ClockTest {
   private static final Name WWW = Name.of("www.earth.");
   private static final long ALARM_MS = 8000;
 
+  /** Only a gateway that is short of room drops old answers. */
+  private static final long SMALL_DISK_BYTES = 900 << 20;
+
   @ParameterizedTest
   @CsvSource({"3,1,false", "3,3,false", "3,3,true", "1,1,false", "1,1,true"})
   void clocksThatAreAheadExpireNoTicket(int nodes, int wrong, boolean restart) {
     World world = new World(byRelay(nodes, false), 1).start();
+    world.machines().forEach(machine -> machine.disk.setFreeBytes(SMALL_DISK_BYTES));
     String ticket = answeredTicket(world);
 
     set(world, leaderFirst(world, wrong), 40 * World.DAY, restart);
@@ -60,6 +64,7 @@ class ClockTest {
   void aTicketAnsweredUnderSlowClocksKeepsItsThirtyDays() {
     World world = new World(byRelay(3, false), 1).start();
     world.run(1000);
+    world.machines().forEach(machine -> machine.disk.setFreeBytes(SMALL_DISK_BYTES));
     set(world, leaderFirst(world, 3), -40 * World.DAY, false);
     String ticket = answeredTicket(world);
     set(world, leaderFirst(world, 3), 0, false);
@@ -92,6 +97,125 @@ class ClockTest {
       assertThat(answer.zones().getFirst().ageMs()).isGreaterThanOrEqualTo(3 * World.DAY);
     }
     assertThat(alarms(world)).containsExactlyInAnyOrderElementsOf(names(slow));
+  }
+
+  /**
+   * Each gateway's clock is reset ({@code s}) or right ({@code r}), or it stays off ({@code -}).
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "s,true",
+    "s,false",
+    "ss,true",
+    "sr,true",
+    "sss,true",
+    "ssr,false",
+    "ss-,true",
+    "sr-,true",
+    "sss--,true"
+  })
+  void clocksThatStartBehindMarkAllThatWasHeldFromTheFirstAnswerOn(String clocks, boolean whole) {
+    World world = new World(byRelay(clocks.length(), whole), 1).start();
+    addWww(world);
+    answeredTicket(world);
+    world.run(ALARM_MS + 1234);
+    assertThat(lookUp(first(world, "tharsis")).stale()).isFalse();
+
+    world.space.cutOff("tharsis", true);
+    List<Machine> up = powerCut(world, clocks, 3 * World.DAY);
+    for (int step = 0; step < 2000; step++) {
+      world.run(5);
+      up.stream()
+          .filter(Machine::serves)
+          .forEach(machine -> assertThat(lookUp(machine).stale()).isTrue());
+    }
+    assertThat(up).allMatch(Machine::serves);
+    assertThat(alarms(world)).contains("tharsis-1");
+
+    world.space.cutOff("tharsis", false);
+    addName(world, Name.of("next.earth."));
+    assertThat(world.runUntil(() -> !lookUp(up.getFirst()).stale(), 600_000)).isTrue();
+  }
+
+  @Test
+  void aHeartbeatThatWaitedOutSuchAnOutageMakesNothingFresh() {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    world.site("tharsis").machines().forEach(Machine::kill);
+    world.run(10_000);
+    addWww(world);
+    world.run(10_000);
+    world.space.cutOff("earth", true);
+    Machine tharsis = powerCut(world, "s", 3 * World.DAY).getFirst();
+    world.run(60_000);
+    world.space.cutOff("tharsis", false);
+
+    assertThat(world.runUntil(() -> lookUp(tharsis).status() == Answer.Status.OK, 60_000)).isTrue();
+    world.run(2000);
+    assertThat(lookUp(tharsis).stale()).isTrue();
+  }
+
+  @Test
+  void aSecondOutageIsMarkedThoughTheClocksFallBackPastTheFirst() {
+    World world = new World(byRelay(1, true), 1).start();
+    addWww(world);
+    world.run(ALARM_MS);
+    Machine tharsis = powerCut(world, "r", World.HOUR).getFirst();
+    world.run(60_000);
+    world.space.cutOff("tharsis", true);
+    powerCut(world, "s", 3 * World.DAY);
+    for (int step = 0; step < 6; step++) {
+      world.run(ALARM_MS);
+      assertThat(lookUp(tharsis).stale()).isTrue();
+      world.skip(20 * World.MINUTE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s", "sss"})
+  void theTrueAgesAreBackOnceThoseClocksAreSetRight(String clocks) {
+    World world = new World(byRelay(clocks.length(), true), 1).start();
+    addWww(world);
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    List<Machine> up = powerCut(world, clocks, World.HOUR);
+    world.run(ALARM_MS);
+    assertThat(lookUp(up.getFirst()).stale()).isTrue();
+
+    set(world, up, 0, false);
+    world.run(2000);
+    Answer answer = lookUp(up.getFirst());
+    assertThat(answer.stale()).isFalse();
+    assertThat(answer.zones().getFirst().ageMs()).isBetween(World.HOUR, 2 * World.HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void oneGatewayThatStartsBehindBesideRunningOnesMarksNothingAndAnswersSoon(int nodes) {
+    World world = new World(byRelay(nodes, true), 1).start();
+    addWww(world);
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    Machine slow = leaderFirst(world, nodes).getLast();
+    slow.clockErrorMs = -400 * World.DAY;
+    slow.kill();
+    slow.start();
+
+    assertThat(world.runUntil(slow::serves, 3000)).isTrue();
+    assertThat(lookUp(slow).stale()).isFalse();
+  }
+
+  private static List<Machine> powerCut(World world, String clocks, long offMs) {
+    List<Machine> all = List.copyOf(world.site("tharsis").machines());
+    all.forEach(Machine::kill);
+    world.skip(offMs);
+    List<Machine> up = all.subList(0, clocks.replace("-", "").length());
+    for (int i = 0; i < up.size(); i++) {
+      up.get(i).clockErrorMs = clocks.charAt(i) == 's' ? -400 * World.DAY : 0;
+      up.get(i).start();
+    }
+    return up;
   }
 
   @Test
@@ -559,7 +683,11 @@ class ClockTest {
   }
 
   private static void addWww(World world) {
-    var add = List.of(new Rr(WWW, Type.A, 60, new byte[4]));
+    addName(world, WWW);
+  }
+
+  private static void addName(World world, Name name) {
+    var add = List.of(new Rr(name, Type.A, 60, new byte[4]));
     var updater = first(world, "earth").gateway().updater();
     world.await(updater.apply(List.of(new Transaction(WWW.parent(), List.of(), add))));
   }

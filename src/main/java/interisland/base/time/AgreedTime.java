@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * What an island has agreed about time. Mission time is elapsed time plus an offset, which holds
@@ -66,7 +67,10 @@ public record AgreedTime(
     long next = Math.max(lowest, Math.max(reached, stays(held, known, voters)));
     if (next > offset) {
       // An absent gateway's offset is from before this time passed. One that runs reports again.
-      known.values().removeIf(clock -> clock < next - reading.tolerance);
+      // A rise by mere jitter says nothing new of a clock that was known to be slow.
+      long slow =
+          next - offset > reading.tolerance / 3 ? Long.MIN_VALUE : offset - reading.tolerance;
+      known.values().removeIf(clock -> clock >= slow && clock < next - reading.tolerance);
     }
     long now = Math.max(elapsed, reading.elapsed);
     long since = Math.abs(next - offset) > reading.tolerance ? now : offsetSince;
@@ -92,6 +96,30 @@ public record AgreedTime(
         .findFirst()
         .map(clock -> Math.min(clock, offset))
         .orElse(offset);
+  }
+
+  /** Whether a majority of the voters' clocks show this time. */
+  public boolean isBorneOut(List<String> voters, long toleranceMs) {
+    return count(clock -> Math.abs(clock - offset) <= toleranceMs) > voters.size() / 2;
+  }
+
+  /**
+   * Whether slow clocks may keep an outage from showing: they are most, or they outvote one that
+   * shows a later time.
+   */
+  public boolean hidesOutages(List<String> voters, long toleranceMs) {
+    long slow = count(clock -> clock < offset - toleranceMs);
+    return slow > voters.size() / 2
+        || (slow > 0 && count(clock -> clock > offset + toleranceMs) > 0);
+  }
+
+  private long count(LongPredicate test) {
+    return clocks.values().stream().filter(test::test).count();
+  }
+
+  /** Adds time that is known to have passed, though no report has shown it. */
+  public AgreedTime advancedBy(long ms) {
+    return new AgreedTime(elapsed, offset + ms, floor + ms, offsetSince, clocks);
   }
 
   /** Takes the majority's clocks as right, even if they have gone back. */

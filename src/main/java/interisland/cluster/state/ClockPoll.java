@@ -7,24 +7,34 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lets a gateway that starts with its clock ahead find out whether the island was down. Its report
- * is the question, and each gateway whose clock is not ahead answers with its own. The state loop
- * tells it what is applied, and any thread may ask what is due.
+ * is the question, and each gateway whose clock is not ahead answers with its own. One that starts
+ * behind asks in the same way, and any clock that shows the island's time answers it. The state
+ * loop tells it what is applied, and any thread may ask what is due.
  */
 final class ClockPoll {
   private final Set<String> contradicting = ConcurrentHashMap.newKeySet();
   private volatile boolean asked;
   private volatile boolean owesAnswer;
+  private volatile boolean heardRightClock;
 
   private static boolean isAhead(AgreedTime.Reading reading, AgreedTime agreed) {
     return reading.offset() - agreed.offset() > reading.tolerance();
   }
 
-  /** This gateway has joined. A clock on record that is ahead may have asked before that. */
+  static boolean isBehind(AgreedTime.Reading reading, AgreedTime agreed) {
+    return agreed.offset() - reading.offset() > reading.tolerance();
+  }
+
+  static boolean differs(AgreedTime.Reading reading, AgreedTime agreed) {
+    return isAhead(reading, agreed) || isBehind(reading, agreed);
+  }
+
+  /** This gateway has joined. A clock on record that differs may have asked before that. */
   void joined(AgreedTime.Reading ours, AgreedTime agreed) {
     owesAnswer =
         !isAhead(ours, agreed)
             && agreed.clocks().values().stream()
-                .anyMatch(offset -> offset - agreed.offset() > ours.tolerance());
+                .anyMatch(offset -> Math.abs(offset - agreed.offset()) > ours.tolerance());
   }
 
   boolean needsReport(boolean inDoubt) {
@@ -44,12 +54,23 @@ final class ClockPoll {
 
   /** Another gateway's report has been applied, and has left this agreed. */
   void applied(AgreedTime.Reading theirs, AgreedTime.Reading ours, AgreedTime agreed) {
+    heardRightClock |= !differs(theirs, agreed);
     if (isAhead(theirs, agreed)) {
       contradicting.remove(theirs.node());
       owesAnswer = !isAhead(ours, agreed);
     } else if (asked && theirs.elapsed() >= agreed.elapsed() - theirs.tolerance()) {
       contradicting.add(theirs.node());
     }
+  }
+
+  /** Another gateway has started with its clock behind. */
+  void askedBySlowClock(AgreedTime.Reading ours, AgreedTime agreed) {
+    owesAnswer |= !differs(ours, agreed);
+  }
+
+  /** Whether a peer has shown, since this gateway joined, that no outage went uncounted. */
+  boolean heardRightClock() {
+    return heardRightClock;
   }
 
   boolean isContradicted() {

@@ -62,7 +62,8 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   private final Quarantine quarantine;
   private final Doze doze;
   private final Stopwatch stopwatch = new Stopwatch(this);
-  private final Timekeeper timekeeper = new Timekeeper(this, stopwatch);
+  private final Outages outages = new Outages(this);
+  private final Timekeeper timekeeper = new Timekeeper(this, stopwatch, outages);
   private volatile long epoch;
   private volatile long position;
   private long time;
@@ -205,6 +206,9 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     head.skip(1);
     begin(entry, missionTime, head.u64());
     stopwatch.count(head);
+    if (command[0] != Keyspace.CLOCK.code()) {
+      outages.dating(missionTime, timekeeper.toleranceMs());
+    }
     for (StateModule<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
         return apply(subject, command, head.position());
@@ -446,6 +450,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   public long toleranceMs() {
     requireOwner.run();
     return timekeeper.toleranceMs();
+  }
+
+  @Override
+  public long unmeasuredOutage() {
+    return outages.unmeasured();
   }
 
   @Override

@@ -51,6 +51,9 @@ public interface StateContext {
   /** The mission time by which clocks that agree may differ. */
   long toleranceMs();
 
+  /** See {@link interisland.zone.Zones#unmeasuredOutage}. */
+  long unmeasuredOutage();
+
   /**
    * Has the entry being applied make a view even if it changes no zone, so that the read fence can
    * tell which nodes have applied it.

@@ -39,6 +39,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
    */
   record RestedReport(AgreedTime.Reading reading) implements WithReading {}
 
+  /** The first report of a gateway that has started with another time than the island's. */
+  record StartReport(AgreedTime.Reading reading) implements WithReading {}
+
   /** A clock's mission time, from a gateway that knows of no agreed time yet. */
   record FirstReport(String node, long now) implements ClockCommand {}
 
@@ -68,6 +71,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   private final IslandState state;
   private final Stopwatch stopwatch;
+  private final Outages outages;
   private final AtomicReference<AgreedTime.@Nullable Reading> inFlight = new AtomicReference<>();
   private final ClockPoll poll = new ClockPoll();
   private volatile @Nullable AgreedTime agreed;
@@ -78,13 +82,22 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   /** The elapsed time up to which this gateway has run without a break, and without reporting. */
   private volatile long restedUntil;
 
+  /** Whether this gateway has yet to get its {@link StartReport} applied. */
+  private volatile boolean owesStart;
+
+  /** Whether this gateway started with its clock behind, and has yet to learn what that hides. */
+  private volatile boolean mayHideOutage;
+
+  private boolean startedLongAgo;
+
   /** Whether this machine's clock has been found behind the island's time. */
   private boolean wasBehind;
 
   /** The steps that set right a clock which began slow. It is null until the clock has agreed. */
   private @Nullable Long correction;
 
-  Timekeeper(IslandState state, Stopwatch stopwatch) {
+  Timekeeper(IslandState state, Stopwatch stopwatch, Outages outages) {
+    this.outages = outages;
     this.stopwatch = stopwatch;
     this.state = state;
   }
@@ -95,8 +108,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   }
 
   /**
-   * Runs a task once this node knows what time it is: at once, unless its clock is ahead of the
-   * island's. Then a majority must first have confirmed or contradicted it, or had time to.
+   * Runs a task once this node knows what time it is: at once, unless its clock differs from the
+   * island's. Then the peers must first have confirmed or contradicted it, or had time to. Call it
+   * after {@link #start}.
    */
   public void whenSure(Runnable task) {
     if (isInDoubt()) {
@@ -107,12 +121,16 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
   }
 
   boolean isInDoubt() {
+    return mayHideOutage || isAheadInDoubt();
+  }
+
+  private boolean isAheadInDoubt() {
     return own != null && own.clock.isInDoubt();
   }
 
   /** Whether a peer contradicts the time that this node would put on a command. */
   boolean isContradicted() {
-    return poll.isContradicted() && isInDoubt();
+    return poll.isContradicted() && isAheadInDoubt();
   }
 
   void start() {
@@ -121,7 +139,10 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       node.clock.joined();
       AgreedTime known = agreed;
       if (known != null) {
-        poll.joined(node.clock.read(node.node), known);
+        AgreedTime.Reading reading = node.clock.read(node.node);
+        poll.joined(reading, known);
+        owesStart = ClockPoll.differs(reading, known);
+        mayHideOutage = ClockPoll.isBehind(reading, known);
       }
       reporting = node;
       reportIfDue();
@@ -132,6 +153,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
               STARTING_MS,
               () -> {
                 node.clock.started();
+                mayHideOutage &= owesStart;
+                startedLongAgo = true;
                 state.loop().repeat(LOOK_MS, () -> judge(node));
               });
     }
@@ -163,6 +186,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     AgreedTime known = agreed;
     AgreedTime.Reading reading = node.clock.read(node.node);
     if (known != null
+        && !owesStart
         && voters().equals(List.of(node.node))
         && known.clocks().containsKey(node.node)
         && !known.hasJumped(reading)
@@ -186,7 +210,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     boolean first = agreed == null;
     AgreedTime.Reading reading = node.clock.read(node.node);
     AgreedTime.Reading sent = inFlight.get();
-    boolean polled = poll.needsReport(node.clock.isInDoubt());
+    boolean polled = owesStart || poll.needsReport(node.clock.isInDoubt());
     boolean due =
         sent == null
             ? polled || isNews(reading)
@@ -197,11 +221,18 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
           .propose(
               first
                   ? new FirstReport(node.node, reading.elapsed() + reading.offset())
-                  : reading.elapsed() - restedUntil <= reading.tolerance()
-                      ? new RestedReport(reading)
-                      : new Report(reading))
+                  : report(reading))
           .whenComplete((_, _) -> inFlight.compareAndSet(reading, null));
     }
+  }
+
+  private WithReading report(AgreedTime.Reading reading) {
+    if (owesStart) {
+      return new StartReport(reading);
+    }
+    return reading.elapsed() - restedUntil <= reading.tolerance()
+        ? new RestedReport(reading)
+        : new Report(reading);
   }
 
   private boolean isNews(AgreedTime.Reading reading) {
@@ -228,7 +259,14 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     if (Math.abs(error) > reading.tolerance()) {
       wasBehind |= error < 0;
       raise(
-          node, "is " + span(error) + (error > 0 ? " ahead of" : " behind") + " the island's time");
+          node,
+          "is "
+              + span(error)
+              + (error > 0 ? " ahead of" : " behind")
+              + " the island's time"
+              + (outages.unmeasured() == 0
+                  ? ""
+                  : ". The island cannot tell how long it was off, so what it held is marked stale"));
       return;
     }
     long stepped = node.clock.stepped();
@@ -297,18 +335,20 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     };
   }
 
-  private long agree(ClockCommand command, @Nullable AgreedTime next) {
+  private long agree(ClockCommand command, @Nullable AgreedTime reached) {
     AgreedTime known = agreed;
-    if (next == null) {
+    if (reached == null) {
       return 0L;
     }
+    AgreedTime next =
+        outages.review(reached, command instanceof StartReport, voters(), toleranceMs);
     save(next);
     if (known != null) {
       SetBack.between(known, next, toleranceMs).ifPresent(state::setBack);
     }
     if (command instanceof WithReading report) {
       AgreedTime.Reading reading = report.reading();
-      count(reading, next);
+      count(report, next);
       if (known != null
           && (report instanceof RestedReport
               ? known.hasJumped(reading)
@@ -319,7 +359,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return next.offset();
   }
 
-  private void count(AgreedTime.Reading reading, AgreedTime known) {
+  private void count(WithReading report, AgreedTime known) {
+    AgreedTime.Reading reading = report.reading();
     if (reading.tolerance() != toleranceMs) {
       toleranceMs = reading.tolerance();
       state.store().put(TOLERANCE, Cbor.encode(toleranceMs));
@@ -329,10 +370,23 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
       return;
     }
     if (!reading.node().equals(node.node)) {
-      poll.applied(reading, node.clock.read(node.node), known);
-    } else if (reading.equals(inFlight.get())) {
-      poll.ownApplied();
+      AgreedTime.Reading ours = node.clock.read(node.node);
+      poll.applied(reading, ours, known);
+      if (report instanceof StartReport && ClockPoll.isBehind(reading, known)) {
+        poll.askedBySlowClock(ours, known);
+      }
+    } else {
+      owesStart &= !(report instanceof StartReport);
+      if (reading.equals(inFlight.get())) {
+        poll.ownApplied();
+      }
     }
+    mayHideOutage &=
+        owesStart
+            || !(startedLongAgo
+                || outages.unmeasured() != 0
+                || poll.heardRightClock()
+                || !ClockPoll.isBehind(node.clock.read(node.node), known));
     if (node.clock.isInDoubt() && poll.isOutvoted(voters())) {
       node.clock.started();
     }
@@ -366,6 +420,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     byte[] tolerance = state.store().get(TOLERANCE);
     toleranceMs = tolerance == null ? AgreedTime.TOLERANCE_MS : Cbor.decode(tolerance, Long.class);
     byte[] saved = state.store().get(KEY);
+    outages.reload();
     use(saved == null ? null : Cbor.decode(saved, AgreedTime.class));
   }
 

@@ -8,6 +8,7 @@ import interisland.federation.plan.Routes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,13 @@ final class Timeliness {
   private record Pair(long time, long elapsed, long lightMs) {
     long timeAt(long later) {
       return time + (later - elapsed) - (later - elapsed) / DRIFT;
+    }
+
+    /** A pair from before an outage of unknown length shows no time after that outage. */
+    long boundAt(long later, long outage) {
+      return outage == 0 || time - lightMs > outage
+          ? timeAt(later)
+          : Math.min(timeAt(later), outage);
     }
 
     Pair withLessLight(long byMs) {
@@ -106,16 +114,18 @@ final class Timeliness {
     // A bound that lies in the future rests on a time or a plan of ours that has been corrected.
     long limit = replica.time() + 2 * replica.toleranceMs();
     boolean overtaken = best != null && best.elapsed > echo.elapsed();
+    long outage = replica.unmeasuredOutage();
+    ToLongFunction<Pair> bound = pair -> pair.boundAt(echo.elapsed(), outage);
     Pair latest =
         Stream.concat(Stream.of(overtaken ? null : best), echoed.stream())
             .filter(Objects::nonNull)
-            .filter(pair -> pair.timeAt(echo.elapsed()) <= limit)
-            .max(Comparator.comparingLong(pair -> pair.timeAt(echo.elapsed())))
+            .filter(pair -> bound.applyAsLong(pair) <= limit)
+            .max(Comparator.comparingLong(bound))
             .orElse(null);
     if (best == null || !overtaken || (latest != null && latest.timeAt(best.elapsed) > best.time)) {
       best = latest;
     }
-    return latest == null ? 0 : Math.clamp(latest.timeAt(echo.elapsed()), 0, replica.time());
+    return latest == null ? 0 : Math.clamp(bound.applyAsLong(latest), 0, replica.time());
   }
 
   /**

@@ -267,7 +267,9 @@ final class Fetcher {
     }
     long oldest = confirmations.earliest(replica.clock().now());
     long stepMs = Math.clamp(bound() / 16, 100, 60_000);
-    return Math.abs(oldest - zone.zone().info().confirmedAt()) < stepMs
+    long stated = zone.zone().info().confirmedAt();
+    long outage = replica.unmeasuredOutage();
+    return Math.abs(oldest - stated) < stepMs && (oldest > outage) == (stated > outage)
         ? null
         : led(new OutsideCommand.Confirmed(zone.apex, oldest));
   }

@@ -180,8 +180,8 @@ public final class Gateway {
                     .state()
                     .execute(
                         () -> {
-                          state.timekeeper().whenSure(readers::join);
                           state.start();
+                          state.timekeeper().whenSure(readers::join);
                           island.partials().start();
                           new CeilingWatch(island.ceilings(), identity.self().name()).start();
                         }));

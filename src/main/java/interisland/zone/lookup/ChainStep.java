@@ -101,7 +101,7 @@ final class ChainStep {
       if (covered == type || covered == Verdict.EVERY_TYPE) {
         long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
         long aheadMs = zones.confirmedAt(ZoneInfo.aheadSource(of.info().origin()));
-        ownAgeMs = Math.max(ownAgeMs, Math.abs(now + aheadMs - time));
+        ownAgeMs = Math.max(ownAgeMs, zones.ageMs(of, time - aheadMs, now));
       }
     }
     selected = NOTHING;
