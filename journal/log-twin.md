@@ -46,6 +46,19 @@ A twin that differs from a trusted log is deleted and made again. Bringing it up
 
 We took a sound copy of the journal to be always better than a damaged one. After `vouch` the mark is gone, and a copy that has lost its newest record looks sound. A test lost the fifth of five records that way. With no mark, a start now takes the records of both.
 
+## What it costs
+
+`bench/idle-site --span 60 --spans 15`, minutes 6 to 15, for each of two sites. There was one run of each build, side by side on four busy cores.
+
+| an idle site | 0.6.0 | with the twins |
+|---|---|---|
+| MB a day at the device | 675, 704 | 808, 845 |
+| MB a day, by the process's own count | 80, 86 | 146, 147 |
+| wake-ups a second | 27.9, 28.5 | 29.1, 29.6 |
+| CPU, in % of a core | 1.1, 1.1 | 1.1, 1.1 |
+
+The device takes a fifth more, though the process writes nearly twice as much. We take it that two syncs side by side share one commit of the file system's journal. The time of an update was not measured.
+
 ## What is left
 
 Both copies lie on one disk, so they do not outlast it. If both are damaged, `salvage` takes each entry from the copy that has it, and stops at the first that both lack.

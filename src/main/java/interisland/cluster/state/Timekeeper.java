@@ -381,6 +381,9 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
         poll.ownApplied();
       }
     }
+    if (mayHideOutage && outages.unmeasured() != 0) {
+      judge(node);
+    }
     mayHideOutage &=
         owesStart
             || !(startedLongAgo

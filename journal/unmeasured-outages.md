@@ -1,0 +1,45 @@
+# An outage that the clocks do not show
+
+## The problem
+
+A lone gateway lost its link and its power for a minute, under a staleness bound of 30 s. It came back with its clock 400 days behind, as a machine with no battery does, and gave the old address with no stale mark.
+[The island's time](wrong-clocks.md) carries on by its own count when the clocks jump back, which is right while a gateway runs. At a start, the time switched off is then missing from every age.
+`checks/mended/reset_clock_hides_time_switched_off.py` shows it.
+
+## When an outage counts as unmeasured
+
+A gateway that starts with another time than the island's says so in its first report. Only the last row was built.
+
+| rule | verdict |
+|---|---|
+| A setting that distrusts every cold start | It is an option, and the sites that need it will not set it. |
+| Any gateway starts behind | One dead battery of three would mark a running island stale. |
+| A majority have started since any gateway was last seen running | It is exact, but needs a list of starts that expires, and a list of witnesses who may take the mark back. Followers seldom report, so both go stale. |
+| **After such a report, no majority of the clocks shows the island's time, and most are slow or a slow one outvotes one that is ahead** | Chosen. It needs only the clocks on record. Its one false mark is a restart while most clocks are already slow, under `wrong-clock`. |
+
+The second half of that rule covers two of three gateways coming back, one right and one reset. Neither has a majority, so the island's time stands still then too.
+
+## How the data is marked
+
+The first plan was to date each confirmation two bounds back, as a resolver's contradiction does. That means a change in each of four subjects, and it cannot be undone: a machine that gets its time from NTP ten seconds after each boot would be stale until the next contact.
+
+So the island stores one moment. `Zones.ageMs` gives whatever was confirmed up to then an age of at least twice its bound, so `stale` and `age_s` agree. The moment is dropped once a majority of the clocks show the island's time again.
+Other islands need no word of it, since this island's time is then behind theirs by the outage.
+
+Four more ways to look fresh had to be closed.
+
+| way | mend |
+|---|---|
+| The gateway answers before the report that sets the mark is applied. | One that starts behind waits for the mark, or for a peer's right clock, or 5 s. |
+| A heartbeat that waited at a relay through the outage is dated by a round trip from before it, and so lands after the moment. | Such a round trip shows no time later than the moment. |
+| The stored time is up to 10 s older than the last confirmation. | The island stores the latest date that a command gave, to a second, and moves its time past that. |
+| A second outage within a day sets the island's time back past the first, and confirmations then lie in the future. | The moment is that latest date, even if it is still to come. |
+
+## A wrong guess
+
+We took the clocks on record to last until the island's time leaves them behind. But any rise of the offset dropped the slow ones, even one of 25 ms that came from jitter. With one right clock, one reset and one absent, the mark was then never set. `ClockTest` found it.
+
+## What is left
+
+A clock that is slow by less than the outage looks like a right one after a shorter outage. [The limits](../docs/reference/limits.md) have it.
+On a link that works one way only, the marks stay until the clocks are set right, since no round trip can date a heartbeat.
