@@ -48,6 +48,9 @@ public final class SerialGuard implements StateModule<ShownCommand> {
   /** The table of the replicas that are barred for {@link Waits} alone. */
   private static final int WAITING = 7;
 
+  /** Present once the replicas have been judged for a wait. Version 0.5 barred none for one. */
+  private static final byte[] JUDGED = Keyspace.SHOWN.key(8).toBytes();
+
   /** More than any secondary is behind the serial that it was last offered. */
   private static final int LAG = 1 << 30;
 
@@ -211,7 +214,11 @@ public final class SerialGuard implements StateModule<ShownCommand> {
 
   @Override
   public void finishEntry() {
-    if (waitsVersion != waits.version() && (wasPaused || waits.isPaused())) {
+    boolean unjudged = waits.isPaused() && replica.store().recall(JUDGED) == null;
+    if (unjudged) {
+      replica.store().put(JUDGED, new byte[0]);
+    }
+    if (unjudged || (waitsVersion != waits.version() && (wasPaused || waits.isPaused()))) {
       replica.zones().snapshot().all().stream()
           .filter(this::isReplica)
           .forEach(zone -> changed.add(zone.apex()));
