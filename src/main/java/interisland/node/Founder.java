@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.member.Founding;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
@@ -59,7 +60,7 @@ public final class Founder {
    * @param saidNew whether the operator has said that the island is new, in place of its mark
    */
   public static long form(NodeConfig config, OptionalLong epoch, int leap, boolean saidNew) {
-    long awaitsAllUntil = FoundingNote.awaitsAllUntil(config, epoch);
+    FirstWait wait = FoundingNote.firstWait(config, epoch);
     Genesis genesis =
         genesis(
             config, epoch.orElseGet(() -> Genesis.epochAt(config.clock().now(), saidNew)), leap);
@@ -85,7 +86,7 @@ public final class Founder {
         FoundingNote.write(config, disk, genesis.epoch());
       }
       genesis.found(disk, Curves.REAL, List.of());
-      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), awaitsAllUntil);
+      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), wait);
       NewSiteMark.useUp(config);
       SettingsFile.formed(config);
     }
@@ -121,7 +122,8 @@ public final class Founder {
                   } else {
                     Founding.foundLike(disk, first);
                   }
-                  Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), 0);
+                  Founding.assign(
+                      disk, config.gateway().orElseThrow().member(config.node()), FirstWait.NONE);
                 }
                 SettingsFile.formed(config);
               }

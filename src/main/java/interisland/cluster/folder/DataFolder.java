@@ -5,6 +5,7 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
@@ -549,9 +550,13 @@ public final class DataFolder {
     return target;
   }
 
-  /** Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. */
+  /**
+   * Sets aside what the folder holds, and starts it anew from a founding's sealed checkpoint. If
+   * that was {@link #announced}, the new log awaits every member.
+   */
   public Checkpoint begin(Checkpoint sealed) {
-    Checkpoint first = replace(sealed, FOUNDING_STAMP, null, _ -> {});
+    FirstWait wait = Files.exists(announced()) ? FirstWait.FOR_ALL : FirstWait.NONE;
+    Checkpoint first = replace(sealed, FOUNDING_STAMP, null, fresh -> fresh.setFirstWait(wait));
     twins.scrub(first);
     return first;
   }

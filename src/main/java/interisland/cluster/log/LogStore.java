@@ -55,6 +55,7 @@ public final class LogStore implements AutoCloseable {
   private boolean unsynced;
   private long appends;
   private long lastAtOpening;
+  private long last;
   private List<Long> orderedSkips = List.of();
   private LongSupplier applied = () -> 0;
   private long notedApplied;
@@ -90,12 +91,13 @@ public final class LogStore implements AutoCloseable {
       throw new MalformedException(
           "the log does not follow the checkpoint at " + checkpoint.position());
     }
-    AtomicLong last = new AtomicLong(checkpoint.position());
-    scanFrom(last.get() + 1, entry -> last.compareAndSet(entry.position() - 1, entry.position()));
-    lastAtOpening = last.get();
+    AtomicLong found = new AtomicLong(checkpoint.position());
+    scanFrom(found.get() + 1, entry -> found.compareAndSet(entry.position() - 1, entry.position()));
+    lastAtOpening = found.get();
+    last = lastAtOpening;
     scanFrom(
-        lastAtOpening + 1, afterGap -> !last.compareAndSet(lastAtOpening, afterGap.position()));
-    if (last.get() > lastAtOpening || lastAtOpening < horizon().position()) {
+        lastAtOpening + 1, afterGap -> !found.compareAndSet(lastAtOpening, afterGap.position()));
+    if (found.get() > lastAtOpening || lastAtOpening < horizon().position()) {
       throw new MalformedException("the log lacks entry " + (lastAtOpening + 1));
     }
     orderedSkips = storedSkips();
@@ -151,6 +153,10 @@ public final class LogStore implements AutoCloseable {
   /** The last entry that {@link #load} found. */
   public long lastAtOpening() {
     return lastAtOpening;
+  }
+
+  public long last() {
+    return last;
   }
 
   /** The entries that an operator has told this node not to try. */
@@ -307,6 +313,7 @@ public final class LogStore implements AutoCloseable {
 
   public void append(LogRecord entry) {
     appends++;
+    last = entry.position();
     unsynced = true;
     store.put(
         entryKey(entry.position()),
@@ -320,6 +327,7 @@ public final class LogStore implements AutoCloseable {
   }
 
   public void dropFrom(long position) {
+    last = Math.min(last, position - 1);
     unsynced = true;
     store.deleteRange(entryKey(position), entryKey(Long.MAX_VALUE));
   }
@@ -444,14 +452,13 @@ public final class LogStore implements AutoCloseable {
     promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
   }
 
-  /** The mission time until which this node votes only after hearing every member, or 0. */
-  public long awaitsAllUntil() {
+  public FirstWait firstWait() {
     byte[] value = store.get(AWAITS_ALL);
-    return value == null ? 0 : new ByteReader(value).u64();
+    return value == null ? FirstWait.NONE : FirstWait.read(new ByteReader(value));
   }
 
-  public void awaitAllUntil(long missionTime) {
-    promise(AWAITS_ALL, new ByteWriter().u64(missionTime));
+  public void setFirstWait(FirstWait wait) {
+    promise(AWAITS_ALL, wait.write(new ByteWriter()));
   }
 
   public Stamp stamp() {

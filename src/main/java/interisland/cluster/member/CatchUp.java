@@ -105,6 +105,12 @@ final class CatchUp {
     }
   }
 
+  void known(Member peer, PeerMessage.KnowsRefill word) {
+    if (fetch != null) {
+      fetch.known(peer, word);
+    }
+  }
+
   void greeted() {
     if (fetch != null) {
       fetch.greeted();

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +31,9 @@ import org.slf4j.LoggerFactory;
  * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
  *
  * <p>A refill first has a majority of the voters learn the new folder's name. So every majority has
- * a node that refuses the member's earlier folders.
+ * a node that refuses the member's earlier folders. One of those may have run since the checkpoint
+ * was made, if this fetch stalled. So each of that majority also says how much the checkpoint must
+ * hold.
  */
 final class CheckpointFetch {
   static final int CHUNK_BYTES = 256 << 10;
@@ -61,6 +64,7 @@ final class CheckpointFetch {
   private final Set<Manifest.File> shared = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest manifest;
   private boolean awaitsVoters;
+  private final Set<Member> cleared = new HashSet<>();
   private final Set<PeerMessage.Read> awaited = new LinkedHashSet<>();
   private int nextFile;
   private long nextOffset;
@@ -116,12 +120,25 @@ final class CheckpointFetch {
     }
   }
 
+  void known(Member peer, PeerMessage.KnowsRefill word) {
+    Manifest contents = manifest;
+    if (!awaitsVoters || contents == null || !word.folder().equals(newFolder(contents))) {
+      return;
+    }
+    if (word.vacancy().isCoveredBy(contents.mark())) {
+      cleared.add(peer);
+      greeted();
+    } else {
+      fail("an earlier folder of this member may have saved entries since it was made");
+    }
+  }
+
   /** A peer's greeting has come. */
   void greeted() {
     Manifest contents = manifest;
     if (awaitsVoters
         && contents != null
-        && peers.majorityKnows(newFolder(contents), contents.mark().voters())) {
+        && peers.majorityKnows(newFolder(contents), contents.mark().voters(), cleared)) {
       awaitsVoters = false;
       copy(contents);
     }

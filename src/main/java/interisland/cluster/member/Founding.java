@@ -12,6 +12,7 @@ import interisland.base.store.Store;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.Enrolment;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
@@ -160,7 +161,7 @@ public final class Founding {
                         : "is the folder of another member than " + member.name()));
       }
       log.setVouched(true);
-      log.awaitAllUntil(0);
+      log.setFirstWait(FirstWait.NONE);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));
       disk.sync(disk.root());
@@ -176,16 +177,24 @@ public final class Founding {
    * Records which member owns a new folder. It stays that member at any address, and no other
    * starts on a copy of it.
    *
-   * @param awaitsAllUntil the mission time up to which its {@link FirstStart} may last, or 0
+   * @param wait how long its {@link FirstStart} may last
    */
-  public static void assign(Disk disk, Member member, long awaitsAllUntil) {
+  public static void assign(Disk disk, Member member, FirstWait wait) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = data.open(data.newestCheckpoint()).log()) {
       log.setOwner(member.name());
-      log.awaitAllUntil(awaitsAllUntil);
+      log.setFirstWait(wait);
       log.sync();
     }
     Enrolment.record(disk, member);
+  }
+
+  /**
+   * Has the next founding await every member until {@link #assign} says otherwise, in case it is
+   * cut short between the two.
+   */
+  public static void expectPeers(Disk disk) {
+    Folders.create(DataFolder.ofStopped(disk).announced());
   }
 
   /** Says that a founding is about to begin. */

@@ -35,10 +35,15 @@ final class MemberChanges {
   private static final int PATIENCE_TICKS = 60;
 
   /** One step of an order. */
-  record Step(Member member, boolean add) {}
+  record Step(Member member, boolean add) {
+    boolean isDoneIn(List<Member> voters) {
+      return voters.contains(member) == add;
+    }
+  }
 
   private static final class Order {
     final long id;
+    final List<Step> all;
     final Deque<Step> steps;
     final CompletableFuture<List<Member>> done;
 
@@ -59,6 +64,7 @@ final class MemberChanges {
       this.unnoted = unnoted;
       this.unlessNoted = unlessNoted;
       this.id = id;
+      all = List.copyOf(steps);
       this.steps = new ArrayDeque<>(steps);
       this.done = done;
     }
@@ -215,6 +221,36 @@ final class MemberChanges {
     }
   }
 
+  void confirmed(PeerMessage.CurrentVoters reply) {
+    Order now = order;
+    if (now == null || now.id != reply.request() || !now.steps.isEmpty()) {
+      return;
+    }
+    now.all.stream().filter(step -> !step.isDoneIn(reply.voters())).forEach(now.steps::add);
+    if (now.steps.isEmpty()) {
+      order = null;
+      now.done.complete(reply.voters());
+    } else {
+      advance(reply.voters());
+    }
+  }
+
+  /** On a node that takes itself for the leader. It replies once a new entry is committed. */
+  void asked(
+      Member asker, PeerMessage.AskVoters ask, RaftDriver raft, CompletableFuture<?> committed) {
+    var _ =
+        committed.thenRunAsync(
+            () -> {
+              var reply = new PeerMessage.CurrentVoters(ask.request(), raft.voters());
+              if (asker.equals(self)) {
+                confirmed(reply);
+              } else {
+                peers.send(asker, reply);
+              }
+            },
+            loop);
+  }
+
   /** On a leader that has applied what earlier ones committed. The asker repeats its question. */
   void asked(Member asker, PeerMessage.AskNoted ask, RaftDriver raft, Store store) {
     PeerMessage.Noted reply =
@@ -317,8 +353,7 @@ final class MemberChanges {
     if (now == null) {
       return;
     }
-    while (!now.steps.isEmpty()
-        && voters.contains(now.steps.getFirst().member()) == now.steps.getFirst().add()) {
+    while (!now.steps.isEmpty() && now.steps.getFirst().isDoneIn(voters)) {
       now.steps.removeFirst();
       now.ticks = 0;
     }
@@ -326,8 +361,8 @@ final class MemberChanges {
     if (now.unnoted != null && (awaited == null || now.unlessNoted != null)) {
       toLeader.accept(new PeerMessage.AskNoted(now.id, now.unnoted, now.unlessNoted == null));
     } else if (now.steps.isEmpty()) {
-      order = null;
-      now.done.complete(voters);
+      // This node's list may be old, so only the leader's word ends an order.
+      toLeader.accept(new PeerMessage.AskVoters(now.id));
     } else if (awaited == null) {
       toLeader.accept(
           new PeerMessage.Change(

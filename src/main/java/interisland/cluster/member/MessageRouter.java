@@ -48,6 +48,9 @@ record MessageRouter(
     /** Copies a checkpoint that was asked for, or leaves that to a later program. */
     void offered(PeerMessage.Offer offer);
 
+    /** Only while it runs Raft. */
+    FirstStart firstStart();
+
     void told(Member follower, byte[] note);
 
     /** Greets the peers now. */
@@ -74,10 +77,12 @@ record MessageRouter(
         catchUp.greeted();
         node.recover();
       }
-      case PeerMessage.MayRefill _ -> {
-        peers.consented(from);
+      case PeerMessage.MayRefill consent -> {
+        peers.consented(from, consent);
         node.recover();
       }
+      case PeerMessage.KnowsRefill word -> catchUp.known(from, word);
+      case PeerMessage.CurrentVoters reply -> changes.confirmed(reply);
       case PeerMessage.Formats theirs -> formats.heard(from, theirs);
       case PeerMessage.Offer offer -> node.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
@@ -118,6 +123,10 @@ record MessageRouter(
       case PeerMessage.Read read -> sender.read(from, read);
       case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
       case PeerMessage.Digest digest -> comparer.heard(from, digest);
+      case PeerMessage.AskClock ask -> node.firstStart().asked(from, ask);
+      case PeerMessage.ClockAgrees _ -> node.firstStart().clockAgrees(from);
+      case PeerMessage.AskVoters ask when driver.isLeader() ->
+          changes.asked(from, ask, driver, applier.undisputedBarrier());
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));
       case PeerMessage.Present(long nonce) -> changes.present(from, nonce);
       case PeerMessage.AskNoted ask when node.leads() ->

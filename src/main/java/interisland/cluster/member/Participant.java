@@ -380,6 +380,11 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   @Override
+  public FirstStart firstStart() {
+    return requireNonNull(firstStart);
+  }
+
+  @Override
   public long logBase() {
     return requireNonNull(log).base();
   }
@@ -416,7 +421,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public boolean mayElect() {
-    return requireNonNull(firstStart).isOver();
+    return firstStart().isOver();
   }
 
   @Override
@@ -446,7 +451,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   /** A folder that has had a leader is like any other. */
   private void endWaits(@Nullable LogStore accepted) {
     if (log != null && log.equals(accepted)) {
-      requireNonNull(firstStart).end();
+      firstStart().end();
       if (log.isVouched()) {
         log.setVouched(false);
       }
@@ -635,7 +640,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       objections.look(environment.raft().nanos());
     }
     if (raft != null) {
-      requireNonNull(firstStart).tick();
+      firstStart().tick();
       floors.ask(raft);
       if (applier.isReturning()) {
         // Until it has caught up it does none of a leader's work, such as running the link.

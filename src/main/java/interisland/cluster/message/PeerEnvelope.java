@@ -52,7 +52,15 @@ public record PeerEnvelope(
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
           case PeerMessage.Note note -> out.u8('t').sized(note.bytes());
-          case PeerMessage.MayRefill _ -> out.u8('y');
+          case PeerMessage.MayRefill may ->
+              may.vacancy() == null ? out.u8('y') : write(out.u8('y'), may.vacancy());
+          case PeerMessage.KnowsRefill knows ->
+              knows.folder().write(write(out.u8('y'), knows.vacancy()));
+          case PeerMessage.AskVoters ask -> out.u8('L').u64(ask.request()).u8(1);
+          case PeerMessage.CurrentVoters reply ->
+              Members.writeAll(out.u8('V').u64(reply.request()), reply.voters());
+          case PeerMessage.AskClock ask -> out.u8('k').u64(ask.now());
+          case PeerMessage.ClockAgrees _ -> out.u8('K');
           case PeerMessage.AskDescent ask -> ask.from().write(out.u8('i'));
           case PeerMessage.Descends reply -> reply.from().write(out.u8('I'));
           case PeerMessage.Introduction both ->
@@ -114,7 +122,10 @@ public record PeerEnvelope(
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
       case 't' -> new PeerMessage.Note(in.sized());
-      case 'y' -> new PeerMessage.MayRefill();
+      case 'y' -> aboutRefill(in);
+      case 'V' -> new PeerMessage.CurrentVoters(in.u64(), Members.readAll(in));
+      case 'k' -> new PeerMessage.AskClock(in.u64());
+      case 'K' -> new PeerMessage.ClockAgrees();
       case 'i' -> new PeerMessage.AskDescent(Incarnation.read(in));
       case 'I' -> new PeerMessage.Descends(Incarnation.read(in));
       case 'G' -> new PeerMessage.Introduction(folders(in), hello(in));
@@ -134,7 +145,12 @@ public record PeerEnvelope(
       case 'N' -> new PeerMessage.ChangeRefused(in.u64(), in.text());
       case 'q' -> new PeerMessage.AskNoted(in.u64(), Operation.Replacing.read(in), in.u8() != 0);
       case 'n' -> new PeerMessage.Noted(in.u64(), in.u8() != 0);
-      case 'L' -> new PeerMessage.RollCall(in.u64());
+      case 'L' -> {
+        long number = in.u64();
+        yield in.remaining() > 0
+            ? new PeerMessage.AskVoters(number)
+            : new PeerMessage.RollCall(number);
+      }
       case 'P' -> {
         long nonce = in.u64();
         yield in.remaining() > 0
@@ -146,6 +162,21 @@ public record PeerEnvelope(
       case 'h' -> new PeerMessage.HasApplied(in.varint(), in.varint());
       default -> throw new MalformedException("an unknown kind of peer message");
     };
+  }
+
+  private static ByteWriter write(ByteWriter out, PeerMessage.Vacancy vacancy) {
+    return out.u32(vacancy.term()).varint(vacancy.position());
+  }
+
+  /** Version 0.6 takes each of these for a bare consent. */
+  private static PeerMessage aboutRefill(ByteReader in) {
+    if (in.remaining() == 0) {
+      return new PeerMessage.MayRefill(null);
+    }
+    PeerMessage.Vacancy vacancy = new PeerMessage.Vacancy(in.u32(), in.varint());
+    return in.remaining() == 0
+        ? new PeerMessage.MayRefill(vacancy)
+        : new PeerMessage.KnowsRefill(Incarnation.read(in), vacancy);
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {

@@ -5,6 +5,7 @@ import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
 import interisland.cluster.log.ReplicatedLog;
@@ -55,8 +56,27 @@ public sealed interface PeerMessage {
   /** The leader hears a majority, but not the receiver. Sent with each heartbeat. */
   record Unheard() implements PeerMessage {}
 
-  /** The sender has durably agreed that the receiver is refilled at the address that it has now. */
-  record MayRefill() implements PeerMessage {}
+  /**
+   * The sender has durably agreed that the receiver is refilled at the address that it has now.
+   *
+   * @param vacancy null from version 0.6 or earlier
+   */
+  record MayRefill(@Nullable Vacancy vacancy) implements PeerMessage {}
+
+  /**
+   * The receiver has named the folder that its refill is to make, and the sender knows it as that.
+   */
+  record KnowsRefill(Incarnation folder, Vacancy vacancy) implements PeerMessage {}
+
+  /** Where a node's log ended once the last running folder of another member had fallen silent. */
+  record Vacancy(int term, long position) {
+    /** Whether a checkpoint has every committed entry up to there. */
+    public boolean isCoveredBy(Mark checkpoint) {
+      return term != checkpoint.term()
+          ? term < checkpoint.term()
+          : position <= checkpoint.position();
+    }
+  }
 
   /** The receiver has started again, and is ignored until it says that it has been through this. */
   record AskDescent(Incarnation from) implements PeerMessage {}
@@ -109,6 +129,19 @@ public sealed interface PeerMessage {
   record AskNoted(long request, Operation.Replacing order, boolean begins) implements PeerMessage {}
 
   record Noted(long request, boolean found) implements PeerMessage {}
+
+  /**
+   * Asks the leader who votes now. It travels as a {@link RollCall}, which is harmless to version
+   * 0.6.
+   */
+  record AskVoters(long request) implements PeerMessage {}
+
+  record CurrentVoters(long request, List<Member> voters) implements PeerMessage {}
+
+  /** A newly founded node asks whether the receiver's clock shows about this time. */
+  record AskClock(long now) implements PeerMessage {}
+
+  record ClockAgrees() implements PeerMessage {}
 
   /** The leader asks who is running, before it changes the members. */
   record RollCall(long nonce) implements PeerMessage {}

@@ -83,12 +83,11 @@ final class Seats {
     return Claim.TAKEN;
   }
 
-  /** Agrees to a refill of the machine that speaks as a peer now. Without a log it cannot. */
-  boolean consent(Member peer) {
-    if (log != null && !isRefilling(peer)) {
+  /** Agrees to a refill of the machine that speaks as a peer now. It needs a log. */
+  void consent(Member peer) {
+    if (!isRefilling(peer)) {
       note(peer, new Whereabouts(addresses.of(peer), Seat.REFILLING));
     }
-    return log != null;
   }
 
   /** The log now remembers the folder for which a peer speaks. */

@@ -4,6 +4,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.time.LabClock;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.member.Founding;
 import interisland.node.config.NodeConfig;
 import java.io.IOException;
@@ -62,21 +63,20 @@ public final class FoundingNote {
   }
 
   /**
-   * The mission time until which a folder that is founded now must hear every member before it
-   * votes. A member that chooses the epoch cannot have run in it. Nor can one that is founded in
-   * the epoch's first moments have saved anything unseen, since all such folders wait those moments
-   * out.
+   * How long a folder that is founded now must hear every member before it votes. A member that
+   * chooses the epoch cannot have run in it. Nor can one that is founded in the epoch's first
+   * moments have saved anything unseen, since all such folders wait those moments out.
    *
    * @param given the epoch, if another member chose it
    */
-  public static long awaitsAllUntil(NodeConfig config, OptionalLong given) {
+  public static FirstWait firstWait(NodeConfig config, OptionalLong given) {
     if (given.isEmpty()) {
-      return 0;
+      return FirstWait.NONE;
     }
     long prompt = config.clock().during(PROMPT_FOUNDING.toMillis());
     return Math.abs(config.clock().now() - given.getAsLong()) <= prompt
-        ? given.getAsLong() + prompt
-        : Long.MAX_VALUE;
+        ? FirstWait.until(given.getAsLong() + prompt, config.clock(), System.nanoTime())
+        : FirstWait.FOR_ALL;
   }
 
   /** Refuses to form as a new island one whose clients may have seen later serials. */
@@ -108,6 +108,7 @@ public final class FoundingNote {
    * config may lie where nothing can be written, and the founding goes ahead all the same.
    */
   public static void write(NodeConfig config, Disk disk, long epoch) {
+    Founding.expectPeers(disk);
     if (!read(config).contains(Long.toString(epoch))) {
       Founding.announce(disk, epoch);
     }

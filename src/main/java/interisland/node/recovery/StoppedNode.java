@@ -5,6 +5,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
@@ -217,13 +218,13 @@ public final class StoppedNode implements AutoCloseable {
     long later = Math.max(epoch, choices.afterEpoch() + step);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
-    long awaitsAllUntil =
-        FoundingNote.awaitsAllUntil(
+    FirstWait wait =
+        FoundingNote.firstWait(
             config, choices.epoch() == null ? OptionalLong.empty() : OptionalLong.of(epoch));
     RecollectionFile.leaveTo(later, config.data(), replaced.leftTo(later));
     Restoration.Outcome outcome =
         restoration.found(disk, checkpoint, Curves.REAL, replaced.serials());
-    Founding.assign(disk, self(), awaitsAllUntil);
+    Founding.assign(disk, self(), wait);
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);
     return new Renewal(later, outcome);

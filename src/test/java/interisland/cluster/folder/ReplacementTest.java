@@ -6,6 +6,7 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.store.Store;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.member.ChainMachine;
@@ -202,7 +203,7 @@ class ReplacementTest {
     Member moved = new Member(node.member.name(), "elsewhere:1");
     salvage(node.disk, founded);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(moved);
-    Founding.assign(node.disk, founded, 0);
+    Founding.assign(node.disk, founded, FirstWait.NONE);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(founded);
   }
 }

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
+import interisland.base.time.Scheduler;
+import interisland.cluster.log.FirstWait;
 import interisland.cluster.member.SimulatedIsland.Node;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of all the folders that have been a member's, only the latest counts in the log. */
 class OneFolderTest {
@@ -49,6 +53,38 @@ class OneFolderTest {
     c.restartOn(beginRefillOfC());
     island.assertConverges();
     assertThat(c.disk.root().resolve("set-aside")).exists();
+  }
+
+  @Test
+  void aRefillThatStalledWhileAnotherFolderHeldTheSeatBeginsAgain() {
+    start(3);
+    kill(c);
+    Node stalled = island.new Node(c.member.name());
+    stalled.start();
+    Path scratch = stalled.disk.root().resolve("scratch");
+    island.await("a request", () -> Folders.list(scratch).toString().contains("incoming"), 5000);
+    stalled.hosts().forEach(Scheduler.Host::pause);
+    Runnable takeSeatBack = island.network.remember(c.member.address());
+    island.run(400); // The offer of a checkpoint now waits for it.
+
+    c.start();
+    island.assertConverges();
+    kill(b);
+    island.write(a, 1);
+    kill(c);
+    island.network.cut(a.member.address(), b.member.address());
+    b.start();
+    takeSeatBack.run();
+    stalled.hosts().forEach(Scheduler.Host::resume);
+    var _ = island.scheduler.runUntil(() -> Founding.holdsState(stalled.disk), 8000);
+    kill(a);
+
+    island.run(10_000);
+    assertThat(List.of(b, stalled)).noneMatch(Node::serves);
+    island.network.heal();
+    a.start();
+    island.await("the refill", stalled::serves, 30_000);
+    island.assertConverges();
   }
 
   @ParameterizedTest
@@ -133,6 +169,58 @@ class OneFolderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseClockWasSetBackToTheFounding(boolean setRightLater) {
+    startWithoutA();
+    long epoch = island.scheduler.millis();
+    island.assertConverges();
+    island.run(120_000);
+    kill(b, c);
+    island.forgetHistory();
+    b.clockErrorMs = epoch - island.scheduler.millis();
+    MemoryDisk second = formed(b, "input", prompt(b));
+    b.clockErrorMs = setRightLater ? 0 : b.clockErrorMs;
+    b.restartOn(second);
+    a.start();
+
+    island.run(30_000);
+    assertThat(b.alarmKinds()).contains("first-start");
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void norDoesOneWhoseFoundingWasCutShortJustAfterItTookEffect() {
+    startWithoutA();
+    kill(b, c);
+    island.forgetHistory();
+    MemoryDisk second = new MemoryDisk();
+    Founding.expectPeers(second);
+    Founding.found(second, island.members(), ChainMachine.first("input"));
+    b.restartOn(second);
+    a.start();
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aMajorityThatIsFormedPromptlyBeginsOnceTheFirstMomentsAreOver() {
+    island = new SimulatedIsland(1, 3);
+    kill(island.nodes.toArray(Node[]::new));
+    island.forgetHistory();
+    a = island.nodes.get(0);
+    b = island.nodes.get(1);
+    b.clockErrorMs = 5000;
+    a.restartOn(formed(a, "input", FirstWait.NONE));
+    b.restartOn(formed(b, "input", prompt(b)));
+    island.run(19_000);
+    assertThat(island.nodes).noneMatch(Node::serves);
+    island.await("a start", () -> a.serves() && b.serves(), 5000);
+  }
+
+  private FirstWait prompt(Node node) {
+    return FirstWait.until(node.clock().now() + 20_000, node.clock(), node.raft.nanos());
+  }
+
+  @ParameterizedTest
   @CsvSource({"formed", "empty", "foreign", "vouched"})
   void aFirstStartEndsWithTheLastMemberOrTheOperatorsWord(String how) {
     island = new SimulatedIsland(1, 3);
@@ -141,15 +229,15 @@ class OneFolderTest {
     a = island.nodes.get(0);
     b = island.nodes.get(1);
     c = island.nodes.get(2);
-    a.restartOn(formed(a, "input", 0));
-    b.restartOn(formed(b, "input", Long.MAX_VALUE));
+    a.restartOn(formed(a, "input", FirstWait.NONE));
+    b.restartOn(formed(b, "input", FirstWait.FOR_ALL));
     island.run(10_000);
     assertThat(island.nodes).noneMatch(Node::serves);
 
     switch (how) {
-      case "formed" -> c.restartOn(formed(c, "input", Long.MAX_VALUE));
+      case "formed" -> c.restartOn(formed(c, "input", FirstWait.FOR_ALL));
       case "empty" -> c.restartOn(new MemoryDisk());
-      case "foreign" -> c.restartOn(formed(c, "other input", 0));
+      case "foreign" -> c.restartOn(formed(c, "other input", FirstWait.NONE));
       default -> {}
     }
     if (!how.equals("formed")) {
@@ -169,10 +257,10 @@ class OneFolderTest {
     island.assertConverges();
   }
 
-  private MemoryDisk formed(Node node, String input, long awaitsAllUntil) {
+  private MemoryDisk formed(Node node, String input, FirstWait wait) {
     MemoryDisk disk = new MemoryDisk();
     Founding.found(disk, island.members(), ChainMachine.first(input));
-    Founding.assign(disk, node.member, awaitsAllUntil);
+    Founding.assign(disk, node.member, wait);
     return disk;
   }
 
@@ -204,7 +292,7 @@ class OneFolderTest {
     island.assertConverges();
     kill(b, c);
     island.forgetHistory();
-    b.restartOn(formed(b, "input", Long.MAX_VALUE));
+    b.restartOn(formed(b, "input", FirstWait.FOR_ALL));
     a.start();
   }
 

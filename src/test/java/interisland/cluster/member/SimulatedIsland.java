@@ -6,6 +6,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.MemoryDisk;
 import interisland.base.time.Loop;
+import interisland.base.time.MissionClock;
 import interisland.base.time.Scheduler;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.log.ClusterStatus;
@@ -44,6 +45,7 @@ public final class SimulatedIsland {
     public ChainMachine machine;
     public Alarms alarms;
     boolean up;
+    long clockErrorMs;
     public LongPredicate failsOn = _ -> false;
 
     /** How much longer than usual each piece of background work takes. */
@@ -79,7 +81,7 @@ public final class SimulatedIsland {
               disk,
               network.attach(member.address()),
               random,
-              scheduler::millis,
+              clock(),
               alarms);
       log =
           new ClusterNode(
@@ -106,6 +108,10 @@ public final class SimulatedIsland {
               assertThat(position)
                   .as("joined past all that was applied before the start")
                   .isGreaterThan(floor));
+    }
+
+    MissionClock clock() {
+      return () -> scheduler.millis() + clockErrorMs;
     }
 
     private void become(int next) {

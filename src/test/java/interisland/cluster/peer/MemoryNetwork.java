@@ -60,6 +60,12 @@ public final class MemoryNetwork {
     };
   }
 
+  /** Returns a task that gives an address back to the process that listens there now. */
+  public Runnable remember(String address) {
+    Consumer<byte[]> receiver = receivers.get(address);
+    return () -> receivers.put(address, receiver);
+  }
+
   /** Messages on one route keep their order. */
   public void setDelayMicros(long min, long max) {
     minDelayNanos = min * 1000;

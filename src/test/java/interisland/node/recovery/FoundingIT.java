@@ -60,7 +60,7 @@ class FoundingIT {
   private long awaitsAllUntil(int node) {
     try (RocksDisk disk = new RocksDisk(data(node));
         LogStore log = DataFolder.ofStopped(disk).open().log()) {
-      return log.awaitsAllUntil();
+      return log.firstWait().until();
     }
   }
 
