@@ -113,25 +113,6 @@ public final class Founding {
     }
   }
 
-  /** The orders to {@link #skip} that nothing has acted on yet. It reads a copy of the log. */
-  public static List<Long> openSkips(Disk disk) {
-    DataFolder data = DataFolder.ofStopped(disk);
-    Path working = data.newScratch("log");
-    try {
-      Checkpoint checkpoint = data.newestCheckpoint();
-      try (LogStore log = data.openApart(checkpoint, working).log()) {
-        long passed = Math.max(checkpoint.position(), log.onceApplied());
-        return log.orderedSkips().stream()
-            .filter(entry -> entry > passed && !hasVotesOn(log, entry))
-            .toList();
-      }
-    } catch (MalformedException | UncheckedIOException e) {
-      throw Refusal.invalid(disk.root() + " cannot be used: " + e.getMessage());
-    } finally {
-      Folders.delete(working);
-    }
-  }
-
   private static boolean hasVotesOn(LogStore log, long position) {
     return LongStream.range(Math.max(position, log.base()), log.lastAtOpening())
         .mapToObj(before -> log.entry(before + 1))

@@ -149,16 +149,6 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     view = new View(0, List.of(), zones.snapshot());
   }
 
-  /**
-   * Takes on a store and zones that were converted, before any log runs. The subjects may then be
-   * changed as if by the command at that position.
-   */
-  public void carryOn(long sameEpoch, long entry, long missionTime, List<Member> voters) {
-    store.put(MARKS, Cbor.encode(new Marks(NEWEST_FORMAT, island, sameEpoch, entry)));
-    time = missionTime;
-    redone(entry, voters);
-  }
-
   @Override
   @SuppressWarnings("unchecked") // a subject answers a Command<R> with an R
   public <R> CompletableFuture<R> propose(Command<R> command) {
