@@ -73,6 +73,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lone-audit](lone-audit.md) | a lone gateway checks its zones against their digests |
 | [comparing-states](comparing-states.md) | finding a member whose state differs |
 | [damaged-files](damaged-files.md) | damaged, old and full disks |
+| [log-twin](log-twin.md) | a second copy of a lone gateway's log and ticket journal |
+| [unmeasured-outages](unmeasured-outages.md) | stale marks after a start with clocks that were reset |
 | [torn-tails](torn-tails.md) | telling a torn end of the log from damage |
 | [restore](restore.md) | restores, and an island that goes back in time |
 | [wrong-clocks](wrong-clocks.md) | two times in the log, so that a clock destroys nothing |
@@ -257,6 +259,10 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 |---|---|---|
 | `lost_link_local_resolver_kills_island` | fixed | [notes](bugs/lost_link_local_resolver_kills_island.md) |
 | `hub_gateways_differ_after_neighbours_upgrade` | fixed | [notes](bugs/hub_gateways_differ_after_neighbours_upgrade.md) |
+| a refill that stalled forgets a saved update | fixed | [notes](bugs/stalled-refill-forgets-saved-update.md) |
+| a slow clock passes for a prompt founding | fixed | [notes](bugs/slow-clock-passes-for-a-prompt-founding.md) |
+| `member add` trusts an old list | fixed | [notes](bugs/member-add-trusts-an-old-list.md) |
+| `upgrade_before_resume_shows_replicas` | fixed | [notes](bugs/upgrade_before_resume_shows_replicas.md) |
 | `init_root_suffix_blocks_resolver` | fixed | [notes](bugs/init_root_suffix_blocks_resolver.md) |
 | `forward_zone_rejects_outside_denial` | fixed | [notes](bugs/forward_zone_rejects_outside_denial.md) |
 | `remains_ignore_iterator_status` | no harm found | [notes](bugs/remains_ignore_iterator_status.md) |
