@@ -17,6 +17,7 @@ The restore now keeps the backup's own anchor for the ceilings' time. Just befor
 | **Act at `resume`, on a gap of five minutes** | Chosen. A smaller error stays a limit. |
 
 My first version measured the gap from the ceilings' present time, and ended 195 short. That time already follows a clock by up to 30 s.
+The second took the command's time less the elapsed time. But elapsed time moves in steps, which under the simulation's fast clock are over half an hour long. About one seed in fifty leapt with no cause, and the ceilings would have run ahead of the backup's by that step. The gap is now read from the offset that a majority of the clocks have agreed, which has no such steps.
 
 A serial that the operator chose stays, and so does a restore with `--leap`. A signed zone waits for its signer again. If the rise would pass half the circle, `resume` is refused, as the restore would have been.
 The cost is that a clock which is fast at `resume` now does the harm of one that is fast at the restore.

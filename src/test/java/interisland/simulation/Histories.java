@@ -186,6 +186,7 @@ final class Histories {
     }
     if (atOrigin && sequence == zone.head().sequence + 1 && number < 0) {
       zone.leapAgain(delta.serial(), world.now());
+      zone.catchUp(delta.serial(), world.now());
     }
     Version version = zone.version(epoch, sequence);
     if (version == null

@@ -153,6 +153,19 @@ final class ZoneModel {
     }
   }
 
+  /**
+   * Changes only the serial, if it makes up for five minutes or more since the restore, at ten
+   * serials a second. No update may have come in between.
+   */
+  void catchUp(int serial, long now) {
+    Version head = head();
+    int rise = serial - head.serial;
+    if (head.transaction < 0 && rise >= 2700 && rise <= (now - head.epoch) / 100 + 300) {
+      head.supersededAt = now;
+      append(serial, -1, List.of(), List.of());
+    }
+  }
+
   @Nullable Version withSerial(int serial) {
     return bySerial.get(serial);
   }

@@ -165,6 +165,12 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
     return known == null ? state.time() : known.elapsed();
   }
 
+  /** The agreed {@link AgreedTime#offset}. */
+  public long offset() {
+    AgreedTime known = agreed;
+    return known == null ? 0 : known.offset();
+  }
+
   /**
    * The agreed elapsed time moves in steps. Between two, a gateway's own count shows how far it has
    * got.

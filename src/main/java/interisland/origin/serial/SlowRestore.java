@@ -3,6 +3,7 @@ package interisland.origin.serial;
 import static interisland.origin.serial.OwnSerials.serialOf;
 
 import interisland.base.health.Refusal;
+import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Admission;
@@ -33,7 +34,7 @@ record SlowRestore(StateContext state, OwnSerials serials, long now, long gapMs)
 
   /** The last argument gives each resolver's zone the serial that a function chooses. */
   static void pass(
-      StateContext state,
+      IslandState state,
       OwnSerials serials,
       IslandSerials island,
       Consumer<ToIntFunction<Zone>> outsideZones) {
@@ -41,8 +42,9 @@ record SlowRestore(StateContext state, OwnSerials serials, long now, long gapMs)
     if (lead == null) {
       return;
     }
-    long now = state.time() + lead;
-    long gapMs = now - (state.elapsed() + island.shift);
+    // Elapsed time moves in steps, so the command's own time would overstate the gap.
+    long gapMs = state.timekeeper().offset() + lead - island.shift;
+    long now = state.elapsed() + island.shift + gapMs;
     if (gapMs >= LEAST_GAP.toMillis()) {
       SlowRestore slow = new SlowRestore(state, serials, now, gapMs);
       slow.raiseAll(outsideZones);
