@@ -29,6 +29,7 @@ Making the copy only when a follower asks was rejected. The undoing would grow w
 
 A restored giver may have missed a `hide`, so its tails wait until it sees the zone published in a later list. "Until it has heard the holder" was too weak: a holder that hid the zone and gave it on says nothing of it.
 The island in between two moves may be restored too. Its list then has a new epoch, and its tail the old one, so each part now names its epoch.
+A tail that does not fit is no fork once the subscriber has adopted another epoch, since the adoption kept the replica. Seed 9700123 had met that before this change, and ended under a second `forked-history`.
 A tail is also held back from a holder that tells no strand. The price is that papers too long for their followers now cost the tail as well.
 
 ## A subscriber carries its replica
