@@ -32,7 +32,9 @@ BIND gives SERVFAIL in place of NXDOMAIN if the forwarded domain itself does not
 
 An override's denial made up an SOA with the serial 1 wherever the zone around it was a resolver's, or could not answer. If the name was that zone's apex, hosts saw its serial go from 6 to 1 (`override_at_resolvers_apex_lowers_serial`).
 
-At a resolver's apex, and in a built-in zone, the denial now has the zone's own SOA. At an apex that is withheld or not yet held, no serial is safe, so it has none. A made-up one at any other name has the TTL 0.
+At the apex of a resolver's zone or a built-in one, the denial now has the zone's own SOA. At an apex that is withheld or not yet held, no serial is safe, so it has none. A made-up one at any other name has the TTL 0.
+
+The first version gave a built-in zone's SOA below its apex too. An independent check found that a BIND which forwards `site.internal.` then fails an overridden name's AAAA, as it did not with 0.6.
 
 ## Tests
 

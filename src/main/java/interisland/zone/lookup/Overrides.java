@@ -67,8 +67,9 @@ public final class Overrides {
   /**
    * The SOA for the denial of a type at an overridden name. A resolver rejects an SOA from beside
    * the name, so this is the enclosing zone's, or else one made up at the name itself, which no
-   * cache may keep. It is made up below a resolver's apex too, as that may lie above the zone that
-   * the client forwards. It is null at an apex whose serial is not known.
+   * cache may keep. It is made up below the apex of a resolver's or a built-in zone too, as that
+   * may lie above the zone that the client forwards. It is null at an apex whose serial is not
+   * known.
    */
   public static @Nullable Rr denial(Zones zones, Name name) {
     Zone enclosing = zones.enclosing(name);
@@ -77,7 +78,7 @@ public final class Overrides {
     boolean atApex =
         around == null ? Delegations.isSuffix(zones, name) : around.apex().equals(name);
     Rr soa = around == null || around.info().withheld() ? null : around.soa();
-    if (soa != null && (atApex || !Delegations.isResolvers(soa))) {
+    if (soa != null && (atApex || (local == null && !Delegations.isResolvers(soa)))) {
       return new Rr(soa.owner(), Type.SOA, Math.min(soa.ttl(), TTL_S), soa.data());
     }
     return atApex ? null : LocalZones.soa(name, 0);

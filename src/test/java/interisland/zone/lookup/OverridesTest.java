@@ -71,12 +71,18 @@ class OverridesTest {
   }
 
   @Test
-  void soItHasAtABuiltInZonesApex() {
+  void soItHasAtABuiltInZonesApexButNotBelowIt() {
     rig.tables.setClaims(List.of(new Claim(Name.ROOT, "earth", true)));
     LocalZones.goOnFrom(rig.tables, Name.of("internal."), 9);
     override("internal.");
     assertThat(denial("internal."))
         .containsExactly("internal. 60 IN SOA localhost. nobody.invalid. 9 3600 1200 604800 300");
+
+    override("time.site.internal.");
+    assertThat(denial("time.site.internal."))
+        .singleElement()
+        .asString()
+        .startsWith("time.site.internal. 0 IN SOA");
   }
 
   @Test
