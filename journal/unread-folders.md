@@ -32,4 +32,9 @@ A restored replica waits for its origin. If that origin had gone back too, it co
 `replaced.cbor` was written before the founding, and stayed if that was refused. The old state was then told of itself at its next start.
 Writing the file inside the founding's rename would have put a file of the node into the log's code, and an earlier restore's entries must outlive that rename too. So each entry names the epoch that is to hear it, and any other epoch drops it.
 
+## What an independent check found
+
+- **Only whole zones passed their ceilings.** With `--leap 1000` over a damaged folder, the overrides went from 1,899,559,132 to 1,799,560,085, and a zone that was added again from 100,000,048 to 1,001. Those have no `--serial`, so the leap itself is now widened until it passes their ceilings. Across machines the command refuses instead.
+- **The refusal misled on a second machine.** The operator added `--leap` there alone, and that member began another cluster, so its folder's damage counted for nothing. The refusal now sends the operator back to the first machine.
+
 **Tests.** `UnreadFolderIT`, `RestorationTest.theLeapOverADamagedFolder…`, and the cases of replaced folders in `OlderSerialTest`.

@@ -33,6 +33,17 @@ public record ReplacedSerials(List<Folder> folders, boolean knownToAll, boolean 
     }
   }
 
+  /** The operator's leap, or the least that passes the ceilings if that is more. */
+  int widen(int leap, int least) {
+    if (leap < least && !knownToAll) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "that leap is below this backup's ceilings, which need over %d. Begin again on the first machine, with a greater --leap"
+              .formatted(least));
+    }
+    return Math.max(leap, least);
+  }
+
   /**
    * A serial for each zone that its ceiling, or the leap, would not take past the folders.
    *

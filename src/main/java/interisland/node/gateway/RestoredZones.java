@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Gives a restored island's own zones their serials in the new epoch. */
 final class RestoredZones {
@@ -48,8 +49,16 @@ final class RestoredZones {
     whole(state).stream()
         .filter(zone -> SerialGuard.isNumberedBy(state.island(), zone))
         .forEach(new LastUpdates(state.store())::reassess);
-    Map<Name, Integer> ceilings = replaced.damaged() ? leaps.ceilings() : Map.of();
-    long now = leaps.restore(leap);
+    Map<Name, Integer> ceilings = new HashMap<>();
+    if (replaced.damaged()) {
+      ceilings.putAll(leaps.ceilings());
+      ceilings
+          .keySet()
+          .retainAll(whole(state).stream().map(Zone::apex).collect(Collectors.toSet()));
+    }
+    long now =
+        leaps.restore(
+            replaced.damaged() ? replaced.widen(leap, leaps.leastLeap(ceilings.keySet())) : leap);
     List<Zone> byCeiling =
         whole(state).stream()
             .filter(zone -> (leap == 0 || replaced.damaged()) && !chosen.containsKey(zone.apex()))

@@ -43,13 +43,21 @@ public final class StoppedNode implements AutoCloseable {
    */
   public record Choices(
       @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {
-    /** For a folder that could not be read to its end. The rest may have raised any ceiling. */
-    public void requireLeap(String known) {
+    /**
+     * For a folder that could not be read to its end. The rest may have raised any ceiling.
+     *
+     * @param begunElsewhere whether another machine has founded the epoch already, with no leap
+     */
+    public void requireLeap(String known, boolean begunElsewhere) {
       if (leap == null) {
         throw new Refusal(
             Refusal.Reason.CONFLICT,
-            "what is lost of the data folder may have raised the serials' ceilings, so they cannot be trusted. Give --leap with more than any serial has risen above %s: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown"
-                .formatted(known));
+            "what is lost of the data folder may have raised the serials' ceilings, so they cannot be trusted. %s --leap with more than any serial has risen above %s: 1000000000 will do unless one jumped, as to a date. Then also give --serial ZONE=N above the last that was shown"
+                .formatted(
+                    begunElsewhere
+                        ? "All members need the same leap, so do not add one here. Begin again on the first machine, without --epoch. Give it"
+                        : "Give",
+                    known));
       }
     }
   }
@@ -175,7 +183,7 @@ public final class StoppedNode implements AutoCloseable {
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
     boolean damaged = salvaged.logDamaged();
     if (damaged) {
-      choices.requireLeap("the serials that the preview shows");
+      choices.requireLeap("the serials that the preview shows", false);
     }
     Replaced replaced =
         new Replaced(

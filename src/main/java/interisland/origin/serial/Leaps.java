@@ -15,10 +15,12 @@ import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +139,37 @@ public final class Leaps {
       }
     }
     return ceilings;
+  }
+
+  /**
+   * Before {@link #restore}: the least leap that passes every other ceiling that a leap can pass,
+   * such as those of overrides, of removed zones and of zones to come.
+   *
+   * @param apart the apexes whose ceilings are passed in another way
+   */
+  public int leastLeap(Set<Name> apart) {
+    IslandSerials island = IslandSerials.read(state);
+    long now = restoreTime(island);
+    List<Long> gaps =
+        new ArrayList<>(List.of(island.unknown.ceiling(now) - island.unknown.floor()));
+    BiConsumer<Name, ApexSerials> measuring =
+        (apex, record) -> {
+          Line line = serials.lineAt(apex, record);
+          OptionalInt last = serials.serialAt(apex);
+          if (line != null && last.isPresent() && !apart.contains(apex)) {
+            gaps.add(line.ceiling(now) - line.reached(last.getAsInt()));
+          }
+        };
+    ApexSerials.forEach(store, measuring);
+    serials
+        .ownZones()
+        .forEach(zone -> measuring.accept(zone.apex(), ApexSerials.read(store, zone.apex())));
+    return 1
+        + gaps.stream()
+            .filter(gap -> gap < Serials.MAX_LEAP)
+            .mapToInt(Long::intValue)
+            .max()
+            .orElse(0);
   }
 
   private static Line pass(Line line, long reached, int leap, boolean unbounded, long now) {

@@ -68,7 +68,7 @@ final class RestoreCommand implements Callable<Integer> {
     ReplacedFolders folders = new ReplacedFolders(label, epoch, output::note);
     configs.forEach(folders::read);
     if (folders.anyDamaged()) {
-      choices.requireLeap("the backup's");
+      choices.requireLeap("the backup's", epoch != null);
     }
     long restored = configs.stream().map(NodeConfig::node).distinct().count();
     Replaced replaced = folders.taken(restored == members(first));

@@ -38,6 +38,7 @@ import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.origin.zones.LastUpdates;
+import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.ListedEpochs;
 import interisland.replication.partial.ask.Arrival;
 import interisland.replication.partial.ask.Asking;
@@ -51,6 +52,7 @@ import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
+import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.lookup.Answer;
@@ -467,7 +469,37 @@ class RestorationTest {
     assertThat(serialOverDamage(backup, 5 * LEAP, false)).isEqualTo(7 + 5 * LEAP);
     assertThatThrownBy(() -> serialOverDamage(backup, 1000, false))
         .as("the other machines would not know of the damage")
-        .hasMessageContaining("--serial earth.=" + pastCeiling);
+        .hasMessageContaining("Begin again on the first machine");
+    assertThatThrownBy(() -> serialOverDamage(backup, 5 * LEAP, false, DATED))
+        .hasMessageContaining("--serial earth.=" + (DATE + LEAP));
+  }
+
+  @Test
+  void aSmallLeapOverADamagedFolderAlsoPassesTheCeilingsOfOverridesAndOfZonesToCome() {
+    Path backup = form(ZONE, 0, List.of(override(0)));
+    List<List<Integer>> serials = new ArrayList<>();
+    for (int leap : List.of(0, 1000)) {
+      try (RocksDisk disk = newDisk()) {
+        Path restored =
+            new Restoration("earth", epoch + 1000, VOTERS, leap, Map.of())
+                .found(disk, backup, Curves.REAL, new ReplacedSerials(List.of(), true, leap > 0))
+                .checkpoint();
+        open(
+            restored,
+            _ -> {
+              byte[] shop = CopyCodec.encode(ZoneFiles.parse("shop." + ZONE, "z")).next();
+              give(new OwnZoneCommand.Add(SHOP, 1, 0, shop, true, 1000, false));
+              serials.add(
+                  List.of(
+                      RestoredZones.serial(zone(Overrides.APEX)),
+                      RestoredZones.serial(zone(SHOP))));
+            });
+      }
+    }
+    assertThat(serials.getLast())
+        .zipSatisfy(
+            serials.getFirst(),
+            (leapt, byCeiling) -> assertThat(leapt).isGreaterThanOrEqualTo(byCeiling));
   }
 
   private int serialOverDamage(Path backup, int leap, boolean knownToAll, Folder... replaced) {

@@ -99,6 +99,22 @@ class UnreadFolderIT {
     }
   }
 
+  @Test
+  void aLaterMachineSendsTheOperatorBackToTheFirst() throws Exception {
+    try (Drill drill = Drill.alone("replaced-by-machine", 2)) {
+      Path backup = backUp(drill);
+      drill.kill(EARTH, "earth-2");
+      damageBothLogs(drill);
+      var first =
+          Shell.interisland("restore", backup, drill.config("earth-2"), "--replace", "--json");
+      String epoch = "--epoch=" + first.json().path("epoch");
+
+      assertThat(
+              Shell.interisland("restore", backup, drill.config(EARTH), "--replace", epoch).err())
+          .contains("do not add one here", "Begin again on the first machine");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"checkpoints", "replaced.cbor"})
   void whatCannotBeReadAtAllClosesEverySuffixToo(String damaged) throws Exception {
