@@ -21,3 +21,5 @@ Naming the taker's epoch in the papers would have told whether a lost life can h
 **Test.** `FollowedMoveTest.norAreTheyAtARestoredIslandWhoseHostsSeeOnlyTheNewest`, also with an IXFR that breaks off half way. The script of the skewed clock passes unchanged.
 
 **What stays.** A suffix arrives closed at such an island. If the operator opens it only after `primary add`, subscribers get the present version, as after any closure.
+
+**A wrong guess.** After the mend the script still failed in about half its runs under load, and so did `moved_followed_zone_skips_serials`, also without the mend. We took it for a race in making the first copy. Tracing showed that Mars had every step. It had fetched the SOA before its first copy, so after the move a reply could reach its empty replica ahead of the next copy. `SerialGuard` then counted the earlier serials as reused, and the script's IXFR got the whole zone. Since a subscriber keeps its replica from one origin to the next, 7 runs of 7 have passed.
