@@ -1,5 +1,5 @@
 """Input: A host at Tharsis misses an alias in Earth's shop.earth. that leads to a name of Luna's, and its ticket is answered. The link
-to Luna then goes down, and Earth points the alias at another of Luna's names. This is known bug K31.
+to Luna then goes down, and Earth points the alias at another of Luna's names. It is a row of docs/reference/limits.md.
 Fault: The answered ticket gives 200 `ok` with the alias alone and no address, for as long as the link is down.
 Right: An answered ticket has an answer to its question.
 Promises: T7, B17.

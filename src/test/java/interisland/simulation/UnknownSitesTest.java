@@ -5,7 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
@@ -355,7 +355,7 @@ class UnknownSitesTest {
   }
 
   @Test
-  @KnownBug("KW18")
+  @KnownLimit("KW18")
   void aZoneThatMovedIsNotServedThoughTheFoldersAreLost() {
     start("hq. yard.", "owner.fleet.");
     Path backup = backUp("hq");

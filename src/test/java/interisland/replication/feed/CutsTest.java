@@ -3,6 +3,7 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Excerpt;
@@ -379,7 +380,7 @@ class CutsTest {
   }
 
   @Test
-  @KnownBug("removed-before-the-move")
+  @KnownLimit("removed-before-the-move")
   void aZoneThatIsRemovedBeforeItsHolderHearsTheOfferIsNotDenied() {
     luna.add("farm.luna.", List.of("www.farm.luna."));
     expect(mars, "www.farm.luna.", Answer.Status.OK);

@@ -2,7 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -240,7 +240,7 @@ class FollowedMoveTest {
   }
 
   @Test
-  @KnownBug("KW29")
+  @KnownLimit("KW29")
   void aPrimaryThatRepliesWithItsWholeZoneMakesNoSubscriberSkip() {
     publish("gate");
     follow(earth, DEPOT);

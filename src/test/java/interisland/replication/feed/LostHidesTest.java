@@ -2,7 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
@@ -249,7 +249,7 @@ class LostHidesTest {
   }
 
   @Test
-  @KnownBug("hide-that-never-left")
+  @KnownLimit("hide-that-never-left")
   void aHideInABlackoutOutlastsARestore() {
     Runnable backup = earth.copyDisk(folder);
     sea.network.lost = _ -> true;
