@@ -38,6 +38,7 @@ Only the winners were built. The others were ruled out by reading.
 - **Collecting nearly lost a `hide`.** A witness that has given its note back is sent a new one. That lacked what was only collected, so a second restore would have forgotten it. A note now has both (`aHideThatWasOnlyCollectedOutlastsASecondRestore`).
 - **Wrong guess: the newest note is enough.** `aLaterPublishCountsWhoeverIsHeardFirst` failed at a second restore. The new life's note had replaced the one that outdated Luna's report, and Luna reported again. A note now says how much of each earlier epoch it includes.
 - **A suffix that came during the wait** would have answered, and then awaited `resume` again when the saved order took effect. The first mend took every suffix that the order did not name for a new one, and `whatARowOfFormat5LeftOutStaysSo` failed. The arrival itself now adds to the order.
+- **That was not all.** The simulation's seed 9600093 found a suffix that did not arrive, but was marked out of a resumed one by a move that was called off. It too answered, and then awaited `resume` again. A saved order now covers whatever lies below its names (`OwnSuffixesTest.aSavedOrderCoversASuffixThatIsLaterMarkedOutBelowIt`).
 - Notes go to witnesses that subscribe to nothing too. Otherwise a keeper could be heard and know nothing.
 
 ## What it costs

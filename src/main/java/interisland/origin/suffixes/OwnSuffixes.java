@@ -359,7 +359,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
             name ->
                 state.ordered == null
                     ? !state.paused || state.leftOut.contains(name)
-                    : !state.ordered.on().contains(name))
+                    : !state.ordered.isOn(name))
         .toList();
   }
 
@@ -533,7 +533,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
             .filter(name -> !order.except().contains(name))
             .toList();
     if (state.paused || state.ordered != null || !resumed.isEmpty()) {
-      Switches ordered = state.ordered == null ? Switches.allOff() : state.ordered;
+      Switches ordered = state.ordered == null ? Switches.allOff() : spellOut(state.ordered);
       // To name a part of what a saved order for all has resumed is to take the rest back.
       boolean narrows = order.suffixes().stream().anyMatch(state.unnamed::contains);
       List<Name> earlier =
@@ -560,6 +560,14 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
       resume(atOnce, earlier.isEmpty() ? null : ordered);
     }
     return awaiting.stream().filter(name -> !awaitsResume(name)).toList();
+  }
+
+  /**
+   * Names in a saved order each suffix that has since been marked out below one that it resumes.
+   */
+  private Switches spellOut(Switches ordered) {
+    awaiting().stream().filter(ordered::isOn).toList().forEach(name -> ordered.put(name, true));
+    return ordered;
   }
 
   private void resume(Switches ordered, @Nullable Switches deferred) {
@@ -597,7 +605,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
   public void finishEntry() {
     if (state.ordered != null && !mustDefer()) {
-      resume(state.ordered, null);
+      resume(spellOut(state.ordered), null);
     }
     if (state.version != 0
         && (reviewedFederation != federation.get() || reviewedVersion != state.version)) {

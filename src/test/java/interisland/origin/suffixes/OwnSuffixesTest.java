@@ -20,10 +20,9 @@ class OwnSuffixesTest {
   private static final Name HQ = Name.of("hq.");
   private static final Name DEPOT = Name.of("depot.");
   private static final Resume ALL_NOW = new Resume(List.of(), List.of(), true);
-  private static final Federation FEDERATION =
-      new Federation(
-          List.of(new Party("hq", 1, Party.Kind.ISLAND, List.of(HQ, DEPOT), List.of())), List.of());
 
+  private Federation federation = holding(HQ, DEPOT);
+  private boolean awaitsJoins = true;
   private final LocalReplica replica =
       new LocalReplica("hq", new ZoneTables(), new Scheduler(), () -> 1_800_000_000_000L);
   private final OwnSuffixes suffixes =
@@ -31,8 +30,13 @@ class OwnSuffixesTest {
           new OwnSuffixes(
               replica.state,
               new StoredLedger(replica.state.store(), replica.state.zones()),
-              () -> FEDERATION,
-              () -> true));
+              () -> federation,
+              () -> awaitsJoins));
+
+  private static Federation holding(Name... suffixes) {
+    Party hq = new Party("hq", 1, Party.Kind.ISLAND, List.of(suffixes), List.of());
+    return new Federation(List.of(hq), List.of());
+  }
 
   private List<Name> give(Resume order) {
     return replica.await(replica.state.propose(order));
@@ -55,6 +59,22 @@ class OwnSuffixesTest {
     assertThat(suffixes.leftOut()).containsExactly(DEPOT);
     assertThat(give(new Resume(List.of(DEPOT), List.of()))).isEmpty();
     assertThat(give(new Resume(List.of(), List.of(), true))).containsExactly(DEPOT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSavedOrderCoversASuffixThatIsLaterMarkedOutBelowIt(boolean noWait) {
+    replica.entry(suffixes::pause);
+    give(Resume.ALL);
+    replica.entry(() -> federation = holding(HQ, DEPOT, Name.of("shop.hq.")));
+
+    if (noWait) {
+      give(ALL_NOW);
+    } else {
+      replica.entry(() -> awaitsJoins = false);
+    }
+
+    assertThat(suffixes.awaiting()).isEmpty();
   }
 
   @Test
