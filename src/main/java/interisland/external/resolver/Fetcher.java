@@ -65,9 +65,6 @@ final class Fetcher {
    */
   private record Streak(long since, long successes) {}
 
-  /** A finding, and whether the resolver got it from a gateway. */
-  private record Probed(Inquiry.Finding finding, boolean echoed) {}
-
   private final LookQueues queues;
   private final LackingTypes lacking;
   private final EchoWatch echoes;
@@ -134,11 +131,7 @@ final class Fetcher {
             replica,
             1000L * way.minTtlS(),
             (name, window) -> inquiry(name, window).ask(Type.CNAME),
-            name -> {
-              var _ =
-                  markEchoed(name, true)
-                      .thenRunAsync(() -> refreshBy(name, replica.clock().now()), replica.loop());
-            });
+            this::markEchoed);
     reporting = new LeaderTask(replica, this::nextReport);
     long now = replica.clock().now();
     Zone held = zone.zone();
@@ -317,24 +310,21 @@ final class Fetcher {
         .run(
             earlier.parts,
             lacking.takeOver(name, Renewal.lacking(zone.zone().verdict(name), way.types())))
-        .thenComposeAsync(finding -> probe(name, finding, window), replica.loop())
         .handleAsync(
-            (probed, failure) -> {
+            (finding, failure) -> {
               Entry now = zone.entry(name);
               if (closed || now == null) {
                 return CompletableFuture.completedFuture(Agenda.Next.NEVER);
               }
-              boolean extra =
-                  failure == null && probed.finding.hasExpiredPart() && isExtra(failures);
+              boolean extra = failure == null && finding.hasExpiredPart() && isExtra(failures);
               Look look =
                   new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
-              if (look.held != null && probed.echoed) {
+              if (look.held != null && isEcho(name, now, look.held, finding)) {
                 return look.outdate();
               }
-              Inquiry.Finding finding = probed.finding;
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
                 case CONTRADICTION -> look.outdate();
@@ -355,33 +345,38 @@ final class Fetcher {
   }
 
   /**
-   * Finds whether the resolver gets a held name from a gateway, and stores that. An alias that has
-   * changed is news, and a real server's denial needs no probe.
+   * Whether the resolver is known to get a held name from a gateway. An alias that has changed is
+   * news, and a real server's denial needs no probe.
    */
-  private CompletableFuture<Probed> probe(Name name, Inquiry.Finding finding, QueryWindow window) {
-    Entry entry = zone.entry(name);
-    Verdict held = closed || entry == null ? null : zone.zone().verdict(name);
-    if (entry == null || held == null) {
-      return CompletableFuture.completedFuture(new Probed(finding, false));
-    }
+  private boolean isEcho(Name name, Entry entry, Verdict held, Inquiry.Finding finding) {
     List<Rr> found = finding.verdict().records();
     boolean isAlias = Admission.has(found, Type.CNAME);
-    var suspect =
-        new EchoWatch.Suspect(name, isAlias, entry.hasEcho(), finding.failures().isEmpty());
-    CompletableFuture<Boolean> isEcho =
-        (isAlias ? held.records().containsAll(found) : !finding.witnessed())
-            ? echoes.isEcho(suspect, window)
-            : CompletableFuture.completedFuture(false);
-    return isEcho.thenCompose(
-        echoed -> markEchoed(name, echoed).thenApply(_ -> new Probed(finding, echoed)));
+    if (isAlias ? !held.records().containsAll(found) : finding.witnessed()) {
+      echoes.forget(name);
+      markEchoed(name, false);
+      return false;
+    }
+    echoes.probe(name, isAlias);
+    return entry.hasEcho();
   }
 
-  /** If the command fails, a later look gives it again. */
-  private CompletableFuture<?> markEchoed(Name name, boolean echoed) {
-    Entry entry = closed ? null : zone.entry(name);
-    return entry == null || entry.hasEcho() == echoed
-        ? CompletableFuture.completedFuture(true)
-        : commit(new OutsideCommand.Echoed(zone.apex, name, echoed), Agenda.Next.NEVER);
+  /**
+   * A newly marked name is looked at again at once. If the command fails, a later probe repeats it.
+   */
+  private void markEchoed(Name name, boolean echoed) {
+    Entry entry = zone.entry(name);
+    if (entry != null && entry.hasEcho() != echoed) {
+      var _ =
+          replica
+              .propose(led(new OutsideCommand.Echoed(zone.apex, name, echoed)))
+              .thenRunAsync(
+                  () -> {
+                    if (echoed && !closed) {
+                      refreshBy(name, replica.clock().now());
+                    }
+                  },
+                  replica.loop());
+    }
   }
 
   /** The replies that a look may begin with. If there are any, it counts from their time. */

@@ -1487,6 +1487,27 @@ class OutsideTest {
   }
 
   @Test
+  void probesThatNeverReplyHoldUpNoOtherName(@TempDir Path folder) {
+    open(1000);
+    List<String> aliases = IntStream.range(0, 600).mapToObj(i -> "a" + i + ".earth.").toList();
+    aliases.forEach(alias -> internet.add(RecordText.parse(alias + " 5 IN CNAME www.earth.")));
+    fetch(earth, aliases.toArray(String[]::new));
+    fetch(earth, "other.earth.");
+    dialer.script =
+        request ->
+            request.getQuestion().getName().toString().startsWith("_interisland.")
+                ? List.of()
+                : List.of(resolve(request));
+    internet.removeIf(record -> record.owner().equals(Name.of("other.earth.")));
+    internet.add(RecordText.parse("other.earth. 5 IN A 10.0.0.9"));
+
+    earth.replica.restart(folder);
+    world.scheduler.runFor(10_000);
+
+    assertThat(earth.records("other.earth.")).containsExactly("other.earth. 60 IN A 10.0.0.9");
+  }
+
+  @Test
   void anEchoEndsThoughTheRealServersFailTheProbe() {
     holdEcho("echo.earth.", "CNAME www.earth.", Name.of("echo.earth."));
     broken.add("_interisland.echo.earth.");
