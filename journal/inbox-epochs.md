@@ -37,3 +37,5 @@ Each half has 26 bits, since JSON clients keep 53. A name that is in use is neve
 ## Tests
 
 `InboxHistoryTest` has elections, rollbacks, and restores of both branches. `RolledBackInboxTest` has a rollback that no island shows. The simulation now fails if a reader gets 409 on an island that was never restored.
+
+An independent check took two readers from 0.6 through the upgrade and about 200 random restarts, rollbacks, backups and restores. Neither missed an answer. With three gateways and nine kills, 584 answers were each read once, with no 409.

@@ -13,4 +13,6 @@ Script: `private_denial_passes_for_fresh`.
 
 **Cost.** A resolver's zone never gains a private name, so its denials have no age. But an island learns that a root is a resolver's only from its first reply. Until then it marks these denials too, once the bound has passed.
 
+An independent check found that the first version left out an outage which a reset clock had hidden. It now counts that as zones do.
+
 **Tests.** `LocalZonesTest`. The script fails on 0.6.

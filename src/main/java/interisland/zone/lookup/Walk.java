@@ -192,7 +192,7 @@ final class Walk {
     long ageMs = zones.ageMs(zone, now);
     if (stoodInFor != null && zone.equals(last().zone)) {
       // The zone list would have named it. A replica that holds no name has no age of its own.
-      ageMs = Math.abs(now - zones.confirmedAt(stoodInFor.info().origin()));
+      ageMs = zones.ageMs(stoodInFor, zones.confirmedAt(stoodInFor.info().origin()), now);
       ageMs = Math.max(ageMs, stoodInFor.size() == 0 ? 0 : zones.ageMs(stoodInFor, now));
     }
     for (int i = 0; i < count; i++) {

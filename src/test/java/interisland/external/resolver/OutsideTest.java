@@ -1493,11 +1493,8 @@ class OutsideTest {
     aliases.forEach(alias -> internet.add(RecordText.parse(alias + " 5 IN CNAME www.earth.")));
     fetch(earth, aliases.toArray(String[]::new));
     fetch(earth, "other.earth.");
-    dialer.script =
-        request ->
-            request.getQuestion().getName().toString().startsWith("_interisland.")
-                ? List.of()
-                : List.of(resolve(request));
+    dialer.hangs =
+        request -> request.getQuestion().getName().toString().startsWith("_interisland.");
     internet.removeIf(record -> record.owner().equals(Name.of("other.earth.")));
     internet.add(RecordText.parse("other.earth. 5 IN A 10.0.0.9"));
 
