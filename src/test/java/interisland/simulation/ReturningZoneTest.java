@@ -107,6 +107,9 @@ class ReturningZoneTest {
     leaveTheHubBehind();
     order("tharsis", new FeedCommand.Subscribe(WHOLE));
     watch(20_000);
+    assertThat(held("tharsis").verdict(WWW)).as("the hub cannot compare it").isNotNull();
+    order("tharsis", new FeedCommand.Refill(EARTH));
+    watch(20_000);
     assertThat(held("tharsis").whole()).isTrue();
 
     order("tharsis", new FeedCommand.Unsubscribe(WHOLE));
