@@ -28,7 +28,7 @@ Making the copy only when a follower asks was rejected. The undoing would grow w
 ## Tails outlive a restore
 
 A restored giver may have missed a `hide`, so its tails wait until it sees the zone published in a later list. "Until it has heard the holder" was too weak: a holder that hid the zone and gave it on says nothing of it.
-The island in between two moves may be restored too. Its list then has a new epoch, and its tail the old one, so each part now names its epoch.
+The island in between two moves may be restored too. Its list then has a new epoch, and its tail the old one, so a tail now names the head that it follows.
 A tail that does not fit is no fork once the subscriber has adopted another epoch, since the adoption kept the replica. Seed 9700123 had met that before this change, and ended under a second `forked-history`.
 A tail is also held back from a holder that tells no strand. The price is that papers too long for their followers now cost the tail as well.
 
@@ -50,10 +50,18 @@ An island that was ever restored shows nothing before the copy, as its lost life
 All unit tests passed at the first try, and yet 5 of the first 64 seeds with a `Shuffle` failed, and then 3 of 80. Two were faults of the check, and one was in [a giver's answer](removing-a-giver.md). The others were these:
 
 - An origin was asked once, though the zone came back to it and changed. It is now asked again under each new deed.
-- Asking an island that had nothing replaced the replica's hash chain, so its maker's later tail did not fit. The head is now kept.
+- Asking an island that had nothing replaced the replica's hash chain, so its maker's later tail did not fit. The first mend kept that head at the subscriber. It gave way to the one below.
 - An origin that listed the zone again ended the carrying, though another island had steps in between.
 - A zone with no followers was numbered afresh by its taker, so the same version had two sequences when it came back. The papers now give each sequence that fits.
 - A subscriber that held the suffix, and gave it on without adding the zone, was no longer a follower.
+
+**What an independent check then found.** On real processes, five random runs with kills, key rotation, large updates and a giver's restore passed. A zone that came back unchanged to an island with no tail left gave three faults, and each now has a test in `CarriedReplicaTest`.
+
+| fault | cause | mend |
+|---|---|---|
+| Subscribers lost their history, or skipped two serials. | That island began one sequence further on, since it knew its former head only from a tail. | It notes the head whenever a zone leaves. |
+| They would still have skipped. | The replica did not have that head's hash chain. | A tail names the head that it follows, and a replica that was passed on takes it if the digests agree. |
+| They missed the zone for over 150 s, with all links up. | A question was taken for a repeat, as the last answer was unacknowledged. | One from the end of what was sent is always answered. |
 
 **Cost.** A subscriber keeps the replica's memory while the zone is awaited. A name that is new at the taker is denied, at the replica's true age, until the copy and its steps have come. Before, it could be fetched while the copy was on its way.
 If a former holder that may have steps is out of reach, the zone waits under `feed-stalled` for it, or for `refill`.

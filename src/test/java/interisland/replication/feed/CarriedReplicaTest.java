@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.wire.Control;
 import interisland.zone.Zone;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +58,58 @@ class CarriedReplicaTest extends AbsentSubscriber {
     addAtLuna();
 
     assertMarsGetsEverySerial(moveOn(takers));
+  }
+
+  /** Mars sees the first moves, in which the zone does not change, and so no tail of it is left. */
+  @ParameterizedTest
+  @CsvSource({"luna, earth luna", "titan luna, titan luna", "titan luna earth, titan luna"})
+  void norDoesAZoneThatComesBackUnchangedAndThenMovesOn(String seen, String unseen) {
+    Island holder = moveInSight(seen);
+    cutMarsOff();
+    for (String name : unseen.split(" ", -1)) {
+      move(holder, sea.islands.get(name));
+      holder = sea.islands.get(name);
+      edit(holder, 2);
+    }
+
+    assertMarsGetsEverySerial(holder);
+  }
+
+  @Test
+  void theHistoryOutlastsAZoneThatComesBackUnchanged() {
+    assertMarsGetsEverySerial(moveInSight("titan luna earth titan"));
+  }
+
+  @Test
+  void aQuestionThatFollowsTheLastAnswerAtOnceIsAnsweredToo() {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    move(earth, luna);
+    sea.network.sent.clear();
+    sea.network.silenceUnnoticed = true;
+    var question = new Control.AskTails(List.of(Control.Place.inTail(APEX, 2)));
+
+    for (int i = 0; i < 2; i++) {
+      byte[] message = new Control("earth", 0, question).encode();
+      sea.network.open = (from, _) -> from.equals("mars");
+      mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.CONTROL, message));
+      sea.run(2000);
+    }
+
+    assertThat(sea.network.sent).filteredOn(AbsentSubscriber::isBulk).hasSize(2);
+  }
+
+  private Island moveInSight(String takers) {
+    startWithTitan();
+    reconnect();
+    edit(earth, 1);
+    Island holder = earth;
+    for (String name : takers.split(" ", -1)) {
+      move(holder, sea.islands.get(name));
+      holder = sea.islands.get(name);
+      sea.run(70_000);
+    }
+    return holder;
   }
 
   @Test

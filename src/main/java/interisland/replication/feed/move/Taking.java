@@ -208,8 +208,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
       serials.inheritSequence(apex, zone.sequence());
       Tails.Tail tail = registry.own().tails.all().get(apex);
-      if (tail != null) {
-        serials.expectBack(apex, tail.head());
+      if (tail != null && tail.last() == zone.sequence()) {
+        serials.expectBack(apex, tail.head()); // 0.6 noted that nowhere else
       }
       followers.set(apex, Cursor.NONE, islands, zone.strand());
     } else if (start != null && !context.suffixes().isClosed(apex)) {

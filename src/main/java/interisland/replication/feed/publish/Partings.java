@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Deeds;
 import interisland.federation.Party;
+import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.Unreported;
@@ -90,6 +91,9 @@ public record Partings(Context context, Registry registry) {
         Strand strand = Strand.leaving(own.followers.strand(apex), zone.head().digest());
         own.followers.set(apex, Cursor.NONE, holders.keySet(), strand);
         keepTail(zone, strand, holders);
+        if (registry.tenures.taker(apex) != null) {
+          new OwnSerials(context.replica(), context.ledger()).expectBack(apex, zone.head());
+        }
       } else if (!own.catalog.require(id).hasMoved()) {
         own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
       }
@@ -348,7 +352,7 @@ public record Partings(Context context, Registry registry) {
         .anyMatch(back -> back < latest);
   }
 
-  /** An island repeats its question, so one is ignored while the answer may be on its way. */
+  /** An island repeats its question, so one is ignored while transactions may be on their way. */
   public void asked(String island, Control.AskTails question) {
     context.spendOnZones(question.places().size());
     Tails tails = registry.own().tails;
@@ -365,7 +369,7 @@ public record Partings(Context context, Registry registry) {
 
       if (sent == null) {
         TailPart.end(place.apex(), place.sequence(), null).send(context, island);
-      } else if ((quiet || sent.equals(Tails.Sent.UNASKED))
+      } else if ((quiet || sent.equals(Tails.Sent.UNASKED) || sent.sequence() == place.sequence())
           && tails.beginSending(place.apex(), island)) {
         tails.noteSent(place.apex(), island, new Tails.Sent(place.sequence(), 0));
       }
@@ -412,7 +416,7 @@ public record Partings(Context context, Registry registry) {
       return TailPart.end(
           apex, at, new TailPart.Onward(next, requireNonNull(registry.feeds.get(next)).epoch()));
     }
-    return new TailSteps(context).next(apex, sent, tail.head().epoch());
+    return new TailSteps(context).next(apex, sent);
   }
 
   /** The sequence that a tail leads to, with those that the zone's later origins keep. */

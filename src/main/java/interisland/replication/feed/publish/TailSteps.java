@@ -11,11 +11,13 @@ import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored transactions of the {@link Tails}. They outlive the zone and its history. The state
@@ -26,8 +28,10 @@ record TailSteps(Context context) {
    * Some transactions, or one piece. See {@link TailPart}.
    *
    * @param chain empty for a piece
+   * @param before the head that it follows. It is null after a piece, and in a row of 0.6
    */
-  private record Row(long after, int pieces, byte[] chain, List<byte[]> scripts) {}
+  private record Row(
+      long after, int pieces, byte[] chain, List<byte[]> scripts, @Nullable Head before) {}
 
   /** Copies a zone's history from a sequence on. */
   void copy(Zone zone, long from) {
@@ -37,9 +41,13 @@ record TailSteps(Context context) {
       List<Step> steps = ledger.history(apex, after, FeedSender.SEGMENT_BYTES);
       long last = steps.getLast().sequence();
       int pieces = steps.getLast().pieces();
+      Head before = ledger.headAt(apex, after);
       for (int index = 0; index < pieces; index++) {
         byte[] script = requireNonNull(ledger.piece(apex, last, index)).script();
-        put(apex, last, new Row(after, index, new byte[0], List.of(script)));
+        put(
+            apex,
+            last,
+            new Row(after, index, new byte[0], List.of(script), index == 0 ? before : null));
       }
       put(
           apex,
@@ -48,13 +56,14 @@ record TailSteps(Context context) {
               after,
               pieces,
               ledger.headAt(apex, last).chain(),
-              steps.stream().map(Step::script).toList()));
+              steps.stream().map(Step::script).toList(),
+              pieces == 0 ? before : null));
       after = last;
     }
   }
 
   /** The part that follows what was sent, or the end if none does. */
-  TailPart next(Name apex, Tails.Sent sent, long epoch) {
+  TailPart next(Name apex, Tails.Sent sent) {
     long after = sent.sequence();
     List<Page.Row> found =
         Page.read(
@@ -79,7 +88,8 @@ record TailSteps(Context context) {
         row.chain().length == 0 ? 0 : steps.size(),
         row.chain(),
         DeltaCodec.encode(steps),
-        new TailPart.Onward(context.island(), epoch));
+        null,
+        after == row.after() ? row.before() : null);
   }
 
   void delete(Name apex) {

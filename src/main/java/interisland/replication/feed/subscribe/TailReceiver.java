@@ -86,20 +86,16 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       return;
     }
     Listing last = feed.forks.lastListing(part.apex());
-    boolean passedOn = last.id() == Control.Place.UNLISTED;
-    TailPart.Onward sender = part.onward();
-    if (passedOn
-        && sender != null
-        && sender.epoch() != zone.head().epoch()
-        && last.sequence() == part.after()) {
-      // This origin has been restored since it made these transactions.
-      Head first = Ledger.Copy.firstHead(part.apex(), sender.epoch(), zone.head());
-      context.ledger().passTo(part.apex(), zone.info(), first);
+    boolean passedOn = last.id() == Control.Place.UNLISTED || feed.forks.isCarried(part.apex());
+    Head before = part.before();
+    if (passedOn && before != null && Arrays.equals(before.digest(), zone.head().digest())) {
+      // This origin may have been restored since, or have gone on from the head of an earlier stay.
+      context.ledger().passTo(part.apex(), zone.info(), before);
     }
     if (apply(part)) {
       return;
     }
-    if (passedOn || feed.forks.isCarried(part.apex()) || last.shape().epoch() != feed.epoch()) {
+    if (passedOn || last.shape().epoch() != feed.epoch()) {
       // This origin began from another file, or an adoption has kept what only the replica has.
       release(feed, part.apex());
     } else {

@@ -2,7 +2,10 @@ package interisland.replication.feed.wire;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
+import interisland.base.codec.Sha256;
 import interisland.dns.Name;
+import interisland.zone.Head;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param transactions 0 for a piece
  * @param chain the zone's hash chain after the transactions
  * @param encoded empty in the message that ends the tail
- * @param onward in that message, the origin whose tail goes on from this one, if any does. In the
- *     others it is the sender, with the epoch of these transactions, or null from 0.6
+ * @param onward only in that message
+ * @param before the sender's head at {@code after}, in the first part of a stored stretch
  */
 public record TailPart(
     Name apex,
@@ -25,15 +28,16 @@ public record TailPart(
     int transactions,
     byte[] chain,
     byte[] encoded,
-    @Nullable Onward onward) {
-  /** An origin that the zone has left. */
+    @Nullable Onward onward,
+    @Nullable Head before) {
+  /** The zone's next origin, which it has left too, and whose tail goes on from this one. */
   public record Onward(String island, long epoch) {}
 
   /** The session number in its envelopes. */
   public static final long NO_SESSION = 0;
 
   public static TailPart end(Name apex, long after, @Nullable Onward onward) {
-    return new TailPart(apex, after, 0, 0, new byte[0], new byte[0], onward);
+    return new TailPart(apex, after, 0, 0, new byte[0], new byte[0], onward, null);
   }
 
   public boolean isEnd() {
@@ -52,6 +56,9 @@ public record TailPart(
             .sized(encoded);
     if (onward != null) {
       out.text(onward.island).varint(onward.epoch);
+    } else if (before != null) {
+      // An island of 0.6 reads the first two fields as an onward origin, which it ignores here.
+      out.text("").varint(before.epoch()).sized(before.chain()).sized(before.digest());
     }
     byte[] message = out.toBytes();
     for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
@@ -69,13 +76,25 @@ public record TailPart(
 
   public static TailPart decode(byte[] message) {
     ByteReader in = new ByteReader(message);
-    return new TailPart(
-        Name.fromWire(in.sized()),
-        in.varint(),
-        in.count(Integer.MAX_VALUE),
-        in.count(Integer.MAX_VALUE),
-        in.sized(),
-        in.sized(),
-        in.remaining() == 0 ? null : new Onward(in.text(), in.varint()));
+    Name apex = Name.fromWire(in.sized());
+    long after = in.varint();
+    int pieces = in.count(Integer.MAX_VALUE);
+    int transactions = in.count(Integer.MAX_VALUE);
+    byte[] chain = in.sized();
+    byte[] encoded = in.sized();
+    Onward onward = in.remaining() == 0 ? null : new Onward(in.text(), in.varint());
+    if (encoded.length == 0) {
+      return end(apex, after, onward);
+    }
+    Head before = onward == null ? null : new Head(onward.epoch, after, hash(in), hash(in));
+    return new TailPart(apex, after, pieces, transactions, chain, encoded, null, before);
+  }
+
+  private static byte[] hash(ByteReader in) {
+    byte[] hash = in.sized();
+    if (hash.length != Sha256.BYTES) {
+      throw new MalformedException("a hash of a tail has the wrong length");
+    }
+    return hash;
   }
 }
