@@ -50,3 +50,5 @@ No reply to the miss stops glibc, but the gateway sees both queries. So it remem
 A gateway that is behind passes lookups to a peer, whose answer does not say whether it is a wildcard's. It then fails any answer to such a name.
 
 It cannot help a host that tries its search list first, as with `ndots:5`: nothing has failed yet. With a dead first server and `timeout:2 attempts:1`, glibc still gets the wildcard: one failure does not show that the host is slow. Tests: `SearchListsTest`.
+
+An independent check found that a search domain which is fetched on demand still gave the wildcard's address, from the second try on. A fetched name does not say whether a wildcard made it, so it is now withheld too. A fetched name of three labels or more therefore pays a hash and a read of the table for each label past the second. Marking such names on the link would spare that, but origins at 0.6 would send no mark.

@@ -77,7 +77,8 @@ final class Misses {
   /** As {@link #answer}, for a miss that was not refused. */
   @Nullable CompletableFuture<byte[]> admit(
       Query query, InetAddress client, QueryProcessor caller) {
-    return admit(query, client, caller, true);
+    // A wait could outlast the memory of the failure, and end in a wildcard's answer.
+    return admit(query, client, caller, !searchLists.followsFailure(query, Host.of(client)));
   }
 
   private @Nullable CompletableFuture<byte[]> admit(

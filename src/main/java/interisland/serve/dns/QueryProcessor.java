@@ -44,7 +44,7 @@ final class QueryProcessor {
    * Writes the reply to a query, unless it is a miss or costly.
    *
    * @param view null if the fence refused the read
-   * @param host is asked for only by a wildcard's answer or a failure
+   * @param host is asked for only by a failure, or an answer that may be a wildcard's
    * @return whether it wrote one
    */
   boolean respond(Query query, @Nullable View view, long now, Supplier<Host> host) {

@@ -59,7 +59,7 @@ public final class Responder {
     this(used, _ -> false);
   }
 
-  /** The test is asked of a query that a wildcard would answer, and may make it fail instead. */
+  /** The test is asked of a query that a wildcard may answer, and may make it fail instead. */
   public Responder(Uses used, Predicate<Query> followsFailure) {
     this.followsFailure = followsFailure;
     walk = new Walk(used);
@@ -145,7 +145,7 @@ public final class Responder {
         return Outcome.ERROR;
       }
       if ((status == Status.OK || status == Status.NODATA)
-          && walk.beganAtWildcard()
+          && walk.mayBeginAtWildcard()
           && followsFailure.test(query)) {
         failAsSearched(query);
         return Outcome.ERROR;

@@ -254,13 +254,17 @@ final class Walk {
     return links[count - 1];
   }
 
-  /** Whether a wildcard stands for the name that was asked, or for what DNAMEs made of it. */
-  boolean beganAtWildcard() {
+  /**
+   * Whether a wildcard may stand for the name that was asked, or for what DNAMEs made of it. A
+   * fetched name does not say.
+   */
+  boolean mayBeginAtWildcard() {
     int i = 0;
     while (links[i].redirects && i + 1 < count) {
       i++;
     }
-    return links[i].node.isWildcard();
+    Zone zone = links[i].zone;
+    return zone != null && (!zone.whole() || links[i].node.isWildcard());
   }
 
   boolean followedAlias() {
