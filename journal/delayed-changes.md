@@ -46,3 +46,10 @@ An interrupted upload on a thin link never stalls: the kernel goes on sending it
 - An update by UDP from another address has the bytes of a timely one from a slow clock.
 
 Each command costs one more call. Tests: `ResentUpdateTest`, `StampsTest`, `AbandonedCallTest` and `DelayedOrderIT`.
+
+## What an independent check found
+
+- One stall of 3 s ended an `update FILE` in a busy zone after 5,000 of 20,000 lines, though the command still waited. It now skips the transactions that were saved, and sends the rest. A pipe's calls end at 2 MiB, so that each can be sent again.
+- A second stall of one TCP connection passed, since the first one's lag was taken for the client's clock. A late update now counts only on a connection that has had no timely one. The cost is that a client whose clock is set back is refused after each silence, until it retries for that long or reconnects.
+
+It found no fault with pipes that pause, stopped gateways and commands, or held `zone load`, `zone remove` and `zone set`.

@@ -38,3 +38,5 @@ A site that stays at 0.5 is cut off, so every island must go to 0.6 first. On a 
 A sender at 0.6 still leaves its first messages unchecked.
 
 Tests: `OutdatedIslandTest`, `TallyTest`, and the script `neighbours_of_earlier_versions`, which runs the real 0.5.0 and 0.6.0.
+
+An independent check ran a neighbour at 0.6.0 through first contact with large copies both ways, a kill and a restore of each end, and its upgrade. No false alarm was raised.

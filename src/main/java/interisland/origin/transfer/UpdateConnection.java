@@ -19,6 +19,7 @@ final class UpdateConnection {
   private long usualLagMs;
 
   private long leastLagMs = NONE;
+  private boolean anyTimely;
 
   UpdateConnection(long number) {
     this.number = number;
@@ -36,8 +37,14 @@ final class UpdateConnection {
       usualLagMs = leastLagMs == NONE ? usualLagMs : leastLagMs;
       leastLagMs = NONE;
     }
-    leastLagMs = Math.min(leastLagMs, lagMs);
-    return silenceEnd.isPresent()
-        && lagMs - (now - silenceEnd.getAsLong()) / 1_000_000 > usualLagMs + MAX_EXTRA_LAG_MS;
+    boolean heldUp =
+        silenceEnd.isPresent()
+            && lagMs - (now - silenceEnd.getAsLong()) / 1_000_000 > usualLagMs + MAX_EXTRA_LAG_MS;
+    anyTimely |= !heldUp;
+    // A late update says nothing of its client's clock, unless no other has.
+    if (!heldUp || !anyTimely) {
+      leastLagMs = Math.min(leastLagMs, lagMs);
+    }
+    return heldUp;
   }
 }

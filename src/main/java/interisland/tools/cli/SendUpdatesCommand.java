@@ -2,8 +2,8 @@ package interisland.tools.cli;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
-import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
+import interisland.tools.client.KeptBody;
 import interisland.tools.client.Wording;
 import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
@@ -26,8 +26,6 @@ import tools.jackson.databind.JsonNode;
 /** {@code interisland update}. */
 @Command(name = "update", description = "Change an island's own zones.")
 final class SendUpdatesCommand implements Callable<Integer> {
-  private static final String PATH = "/v1/updates";
-
   @Parameters(
       arity = "0..1",
       paramLabel = "FILE",
@@ -58,11 +56,11 @@ final class SendUpdatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (InputStream transactions = transactions()) {
-      ApiClient client = target.authorized();
+      UpdateCalls calls = new UpdateCalls(target.authorized());
       JsonNode result =
           file == null || (!file.equals("-") && Files.isRegularFile(Path.of(file)))
-              ? client.post(PATH, transactions::transferTo).body()
-              : sendInParts(client, new UpdateStream(transactions));
+              ? calls.send(transactions::transferTo, this::transactions, 0)
+              : sendInParts(calls, new UpdateStream(transactions));
       output.result(result, () -> describe(result));
       return 0;
     } catch (ApiException refused) {
@@ -73,23 +71,23 @@ final class SendUpdatesCommand implements Callable<Integer> {
   }
 
   /** A call begins only once the one before has succeeded, so nothing after a bad line is saved. */
-  private JsonNode sendInParts(ApiClient client, UpdateStream stream) throws IOException {
-    UpdateTally tally = new UpdateTally();
+  private JsonNode sendInParts(UpdateCalls calls, UpdateStream stream) throws IOException {
     try {
       JsonNode result;
       // An empty input makes one call too.
       var _ = stream.awaitMore();
       do {
-        result = tally.add(client.post(PATH, stream).body(), stream.linesBefore());
+        KeptBody part = new KeptBody(stream);
+        result = calls.send(part, part::again, stream.linesBefore());
       } while (stream.awaitMore());
       return result;
     } catch (ApiException refused) {
-      throw refused.withBody(tally.add(refused.body(), stream.linesBefore()));
+      throw refused;
     } catch (IOException e) {
-      if (tally.applied() > 0) {
+      if (calls.applied() > 0) {
         output.note(
             "interisland: at least "
-                + Wording.count(tally.applied(), "transaction")
+                + Wording.count(calls.applied(), "transaction")
                 + " had been saved");
       }
       throw e;

@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import interisland.tools.client.ApiClient;
+import interisland.tools.client.KeptBody;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,13 +16,17 @@ import tools.jackson.core.json.JsonFactory;
 /**
  * Divides transactions that come through a pipe into the bodies of calls. A reply can be read only
  * once its body has ended, and a gateway cuts off a silent body. So a body ends, between two
- * transactions, when the input pauses or the call has had its time. One thread at a time owns it.
+ * transactions, when the input pauses or the call has had its time or its bytes. One thread at a
+ * time owns it.
  */
 final class UpdateStream implements ApiClient.Body {
   private static final JsonFactory JSON = new JsonFactory();
   private static final Duration CALL_TIME = Duration.ofSeconds(2);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration POLL = Duration.ofMillis(1);
+
+  /** Half of what can be sent again, which leaves room for the last transaction. */
+  private static final int CALL_BYTES = KeptBody.MAX_BYTES / 2;
 
   /** A line is held back until it is whole, or has this size. */
   private static final int BUFFER_BYTES = 1 << 20;
@@ -108,6 +113,7 @@ final class UpdateStream implements ApiClient.Body {
     private final long deadline = System.nanoTime() + callTime.toNanos();
     private boolean atLineStart;
     private boolean over;
+    private long sent;
     Place place = Place.WITHIN;
     @Nullable IOException failure;
 
@@ -135,6 +141,7 @@ final class UpdateStream implements ApiClient.Body {
         out.write(buffer, start, length);
         System.arraycopy(buffer, start, bytes, offset, length);
         start += length;
+        sent += length;
         linesSent += atLineStart ? 1 : 0;
         return length;
       } catch (IOException e) {
@@ -159,7 +166,7 @@ final class UpdateStream implements ApiClient.Body {
     }
 
     private boolean isLate() {
-      return System.nanoTime() - deadline >= 0;
+      return System.nanoTime() - deadline >= 0 || sent >= CALL_BYTES;
     }
   }
 

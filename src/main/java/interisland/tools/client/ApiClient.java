@@ -306,7 +306,7 @@ public final class ApiClient {
             },
             () -> status(server.resolve("/healthz")).isPresent());
       } catch (ApiException e) {
-        if (connection.getHeaderField(Stamps.OVERTAKEN) == null
+        if (!e.wasOvertaken()
             || e.body().path("applied").asLong(0) > 0
             || !kept.canRepeat()
             || attempt == MAX_ATTEMPTS) {
@@ -393,7 +393,8 @@ public final class ApiClient {
       throw new IOException("the reply (HTTP " + status + ") is not JSON", e);
     }
     if (failed) {
-      throw new ApiException(server, status, plain(body));
+      throw new ApiException(
+          server, status, plain(body), connection.getHeaderField(Stamps.OVERTAKEN) != null);
     }
     return new Reply(status, plain(body));
   }

@@ -1,21 +1,28 @@
 package interisland.tools.client;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A body that can be sent again, even if it came through a pipe, unless it is large. */
-final class KeptBody implements ApiClient.Body {
-  private static final int MAX_BYTES = 4 << 20;
+public final class KeptBody implements ApiClient.Body {
+  public static final int MAX_BYTES = 4 << 20;
 
   private final ApiClient.Body source;
   private @Nullable ByteArrayOutputStream kept = new ByteArrayOutputStream();
   private boolean whole;
 
-  KeptBody(ApiClient.Body source) {
+  public KeptBody(ApiClient.Body source) {
     this.source = source;
+  }
+
+  /** The bytes that were sent, or null if they were too many. */
+  public @Nullable InputStream again() {
+    return whole && kept != null ? new ByteArrayInputStream(kept.toByteArray()) : null;
   }
 
   boolean canRepeat() {

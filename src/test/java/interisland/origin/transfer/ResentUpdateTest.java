@@ -268,6 +268,9 @@ class ResentUpdateTest {
 
     byte[] late = at(skewS - 5, update -> update.add(record("b.earth. 60 TXT b")));
     assertThat(send(late, client)).isEqualTo(Rcode.SERVFAIL);
+    endSilence(client);
+    byte[] next = at(skewS - 5, update -> update.add(record("c.earth. 60 TXT c")));
+    assertThat(send(next, client)).as("a second stall").isEqualTo(Rcode.SERVFAIL);
   }
 
   @Test
