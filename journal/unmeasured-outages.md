@@ -35,9 +35,11 @@ Four more ways to look fresh had to be closed.
 | The stored time is up to 10 s older than the last confirmation. | The island stores the latest date that a command gave, to a second, and moves its time past that. |
 | A second outage within a day sets the island's time back past the first, and confirmations then lie in the future. | The moment is that latest date, even if it is still to come. |
 
-## A wrong guess
+## Wrong guesses
 
 We took the clocks on record to last until the island's time leaves them behind. But any rise of the offset dropped the slow ones, even one of 25 ms that came from jitter. With one right clock, one reset and one absent, the mark was then never set. `ClockTest` found it.
+
+We also took the latest date for time that had truly passed, and raised the offset's floor by it. In seed 8000423 fast clocks had given that date, so the island ran two tolerances ahead of right clocks for good, under `wrong-clock`. The floor now stays, and each report moves the time past the moment again while that is needed.
 
 ## What is left
 

@@ -190,6 +190,26 @@ class ClockTest {
     assertThat(answer.zones().getFirst().ageMs()).isBetween(World.HOUR, 2 * World.HOUR);
   }
 
+  @Test
+  void datesFromAFastClockDoNotLeaveSuchAnIslandAheadOfRightClocks() {
+    World world = new World(byRelay(1, true), 1).start();
+    world.run(ALARM_MS);
+    List<Machine> tharsis = leaderFirst(world, 1);
+    set(world, tharsis, 40 * World.DAY, false);
+    world.run(1000);
+    var state = tharsis.getFirst().gateway().island().state();
+    world.await(state.propose(new DirectoryCommand.Rotate(CheapCurves.key("new").privateText())));
+    set(world, tharsis, 0, false);
+    world.run(1000);
+    world.await(state.propose(new Timekeeper.Accept()));
+    set(world, tharsis, -World.DAY, true);
+    set(world, tharsis, 0, false);
+    world.run(2 * ALARM_MS);
+
+    assertThat(alarms(world)).isEmpty();
+    assertThat(time(tharsis.getFirst())).isEqualTo(world.now());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void oneGatewayThatStartsBehindBesideRunningOnesMarksNothingAndAnswersSoon(int nodes) {

@@ -117,9 +117,9 @@ public record AgreedTime(
     return clocks.values().stream().filter(test::test).count();
   }
 
-  /** Adds time that is known to have passed, though no report has shown it. */
+  /** Adds time that no report has shown. The next report may take it back. */
   public AgreedTime advancedBy(long ms) {
-    return new AgreedTime(elapsed, offset + ms, floor + ms, offsetSince, clocks);
+    return new AgreedTime(elapsed, offset + ms, floor, offsetSince, clocks);
   }
 
   /** Takes the majority's clocks as right, even if they have gone back. */

@@ -50,15 +50,16 @@ final class Outages {
     long furthest = now + 2 * toleranceMs;
     if (agreed.isBorneOut(voters, toleranceMs)) {
       if (datedThrough > furthest) {
-        setDatedThrough(furthest); // a clock that was ahead gave that date
+        setDatedThrough(now); // a clock that was ahead gave that date
       }
       setUnmeasured(0);
     } else if (afterStart && agreed.hidesOutages(voters, toleranceMs)) {
       setUnmeasured(Math.max(now, datedThrough));
-      // The last report may be older than the last command, and new dates must come after both.
-      return unmeasured > furthest ? agreed : agreed.advancedBy(unmeasured + 1 - now);
     }
-    return agreed;
+    // The last report may be older than the last command, and new dates must come after both.
+    return unmeasured >= now && unmeasured <= furthest
+        ? agreed.advancedBy(unmeasured + 1 - now)
+        : agreed;
   }
 
   private void setDatedThrough(long time) {
