@@ -66,3 +66,7 @@ A whole replica at 0.6, or behind a hub at 0.6, denies the other names as before
 ## Comparing whole
 
 A new leader used to wait for a time that the zone's name fixed, so a change of leader could double the wait for a comparison. The time of the last one is now in the log, and the next is due after half the bound, or an hour if that is longer. That doubles the transfers: one a day by default. A zone with no such time, as after the upgrade, is compared at once.
+
+## What an independent check found
+
+With no zone above it, as at a suffix's own apex, a zone's names were refused while its first copy was under way. A caveat needed a zone around the name. It now makes a name that is in no zone miss too (`CaveatsTest.soDoesOneThatHasNoZoneAboveIt`).

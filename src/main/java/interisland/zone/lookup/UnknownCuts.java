@@ -47,11 +47,21 @@ public final class UnknownCuts {
   public static boolean awaitsCaveat(
       Zones zones, Name name, Predicate<Name> hidden, Predicate<Name> listed) {
     Zone zone = answering(zones, name, hidden);
-    Verdict verdict =
-        zone != null && hasCaveat(zones, zone, name.wire(), name.length(), listed)
-            ? zone.verdict(name)
-            : null;
-    return verdict != null && verdict.kind() == Verdict.Kind.ABSENT;
+    if (!hasCaveat(zones, zone, name.wire(), name.length(), listed)) {
+      return false;
+    }
+    Zone source = zone == null ? MergedNames.beyond(zones, name) : zone;
+    Verdict verdict = source == null ? null : source.verdict(name);
+    return source == null
+        || (verdict != null
+            && (zone == null
+                ? !MergedNames.has(source, name)
+                : verdict.kind() == Verdict.Kind.ABSENT));
+  }
+
+  /** Whether a name that is in no zone may yet get one. */
+  static boolean awaitsZone(Zones zones, byte[] name, int length) {
+    return hasCaveat(zones, null, name, length, _ -> true);
   }
 
   private static @Nullable Zone answering(Zones zones, Name name, Predicate<Name> hidden) {
@@ -73,17 +83,22 @@ public final class UnknownCuts {
     return kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0));
   }
 
-  /** Only the name's holder has a say, and only over its own zones and the built-in ones. */
+  /**
+   * Only the name's holder has a say, and only over its own zones, the built-in ones, and names
+   * that are in no zone.
+   */
   private static boolean hasCaveat(
-      Zones zones, Zone zone, byte[] name, int length, Predicate<Name> counts) {
-    String origin = zone.info().origin();
-    for (int at = 0; length - at >= zone.apex().length(); at += name[at] + 1) {
+      Zones zones, @Nullable Zone zone, byte[] name, int length, Predicate<Name> counts) {
+    String origin = zone == null ? LocalZones.ORIGIN : zone.info().origin();
+    int shortest = zone == null ? 1 : zone.apex().length();
+    for (int at = 0; length - at >= shortest; at += name[at] + 1) {
       List<Caveat> caveats = zones.caveatsAt(name, at, length);
       for (int i = 0; i < caveats.size(); i++) {
         Caveat caveat = caveats.get(i);
         Claim claim = zones.claim(name, 0, length);
         if (claim != null
             && claim.island().equals(caveat.island())
+            && (zone != null || caveat.name().isWithin(claim.suffix()))
             && (origin.equals(caveat.island()) || origin.equals(LocalZones.ORIGIN))
             && counts.test(caveat.name())) {
           return true;

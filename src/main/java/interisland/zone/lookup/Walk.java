@@ -150,6 +150,7 @@ final class Walk {
           unprovable = true;
         }
       } else if (zones.isUnlisted(link.name, 0, link.length)
+          || UnknownCuts.awaitsZone(zones, link.name, link.length)
           || (type == Type.DS && Delegations.missesParent(zones, link.toName()))) {
         ended = Status.MISS;
       } else {

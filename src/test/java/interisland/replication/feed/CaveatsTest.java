@@ -82,6 +82,26 @@ class CaveatsTest {
     assertThat(settled(NEW)).containsOnly(NXDOMAIN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatHasNoZoneAboveIt(boolean comes) {
+    String name = "www.depot.earth.";
+    earth.island.replica.entry(() -> earth.island.remove(Name.of("earth.")));
+    earth.island.replica.entry(() -> setLacking("depot.earth.", "depot.earth."));
+    sea.run(SETTLE_MS);
+    assertThat(settled(name)).containsOnly(MISS);
+    assertThat(openTickets()).containsOnly(1L);
+    assertThat(settled("other.earth.")).containsOnly(Answer.Status.REFUSED);
+
+    if (comes) {
+      earth.add("depot.earth.", List.of(name));
+    }
+    earth.island.replica.entry(() -> setLacking("depot.earth."));
+    sea.run(SETTLE_MS);
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(name)).containsOnly(comes ? OK : Answer.Status.REFUSED);
+  }
+
   @Test
   void underACaveatAtItsApexAZoneAnswersWhatItHasAndAZoneBelowStillDenies() {
     earth.add("lab." + SHOP, List.of());
