@@ -16,7 +16,7 @@ do("hq", "subscribe '*.fleet.'")
 do("hq", "backup hq.backup")
 add_site("ship", more="--suffix ship.fleet.")
 update("ship", "ship.fleet.", "www.ship.fleet. 60 IN A 192.0.2.1")
-assert settled("hq", "www.ship.fleet.").values and settled("keeper", "www.ship.fleet.").values
+assert wait(lambda: all(look(name, "www.ship.fleet.").values for name in ("hq", "keeper")), 30)
 time.sleep(2)
 stop("keeper")
 offline("hq", "restore hq.backup CONFIG --replace")
