@@ -6,6 +6,7 @@ import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.zone.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,29 @@ class CarriedReplicaTest extends AbsentSubscriber {
     }
 
     assertMarsGetsEverySerial(holder);
+  }
+
+  @Test
+  void norDoesAMoveThatIsHeardOfBeforeTheCopyOfAZoneThatWasListedAgain() {
+    startWithTitan();
+    reconnect();
+    earth.edit(FARM, 1, 400, 200);
+    sea.awaitEqual(FARM, earth, mars);
+    cutMarsOff();
+    edit(earth, 2);
+    hideAndPublish(earth);
+    sea.network.lost = sent -> isBulk(sent) && FeedEnvelope.decode(sent.bytes()).session() != 0;
+    reconnect();
+    cutMarsOff();
+    sea.network.lost = _ -> false;
+    edit(earth, 2);
+    move(earth, luna);
+
+    sea.couriers.release("mars");
+    sea.run(70_000);
+    passAnHour();
+
+    assertMarsGetsEverySerial(luna);
   }
 
   @Test

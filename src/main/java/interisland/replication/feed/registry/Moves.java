@@ -125,9 +125,14 @@ public final class Moves {
     if (feed.forks.isCarried(apex) && !feed.forks.hasApex(apex)) {
       return true;
     }
-    if (listing == null || feed.held(listing.id()) == null) {
-      return feed.isSetAside(apex)
-          && (!feed.forks.draining().contains(apex) || registry.topology().isIsland(feed.origin));
+    boolean held = listing != null && feed.held(listing.id()) != null;
+    if (!held && feed.isSetAside(apex)) {
+      return !feed.forks.draining().contains(apex) || registry.topology().isIsland(feed.origin);
+    }
+    // A replica that awaits a first copy may need a tail instead.
+    if (listing == null
+        || (!held && !feed.heartbeat.resumptions().firstCopies().containsKey(apex))) {
+      return false;
     }
     if (feed.forks.hasNumber(listing.id())) {
       return !feed.refills.isOrdered(listing.id());
