@@ -70,3 +70,9 @@ A new leader used to wait for a time that the zone's name fixed, so a change of 
 ## What an independent check found
 
 With no zone above it, as at a suffix's own apex, a zone's names were refused while its first copy was under way. A caveat needed a zone around the name. It now makes a name that is in no zone miss too (`CaveatsTest.soDoesOneThatHasNoZoneAboveIt`).
+
+It saw no other fault with a mistyped serial through a hub, restarts, hiding, restores and a move, with a refused catalog, or with twelve odd but sound steps at BIND.
+
+## What the simulation found
+
+In seed 9600179 a leader whose clock had jumped could not log the lacking names, and reported the alarm all the same. The name was denied under the alarm until the next try. Reading that code showed worse: names that the log ignored as outdated were remembered as logged, and not sent again for an hour. A check that cannot log them now reports nothing, and is repeated.

@@ -257,15 +257,7 @@ public final class Refresher {
         new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt), asked))
-        .exceptionallyComposeAsync(
-            failure ->
-                troubleOf(failure, check).kind() == RefreshFailure.Kind.BEHIND
-                    ? refused
-                        .examine(check)
-                        .handle((_, _) -> failure)
-                        .thenCompose(CompletableFuture::failedFuture)
-                    : CompletableFuture.failedFuture(failure),
-            replica.loop())
+        .exceptionallyComposeAsync(failure -> followUp(check, failure), replica.loop())
         .handleAsync(
             (confirmed, failure) -> {
               lease.release();
@@ -297,6 +289,21 @@ public final class Refresher {
               return new Agenda.Next(timer(source, REFRESH_FROM_END), false);
             },
             replica.loop());
+  }
+
+  /**
+   * Ends a failed check. A primary that is behind is reported only once the log has the names that
+   * it adds, so a check that cannot log them counts as overtaken.
+   */
+  private CompletableFuture<Boolean> followUp(Check check, Throwable failure) {
+    if (troubleOf(failure, check).kind() != RefreshFailure.Kind.BEHIND) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    check.doubted = true;
+    return refused
+        .examine(check)
+        .handle((_, unlogged) -> unlogged == null ? failure : FollowedZones.overtaken())
+        .thenCompose(CompletableFuture::failedFuture);
   }
 
   /**

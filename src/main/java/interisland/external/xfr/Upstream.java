@@ -338,10 +338,11 @@ public final class Upstream implements StateModule<UpstreamCommand> {
       }
       case UpstreamCommand.Lacking(Source source, List<Name> names, long at) -> {
         requireCurrent(source);
-        if (isLatest(source, at)) {
-          doubted.put(source.apex(), true);
-          places.setLacking(source.apex(), names);
+        if (!isLatest(source, at)) {
+          throw FollowedZones.overtaken();
         }
+        doubted.put(source.apex(), true);
+        places.setLacking(source.apex(), names);
       }
       case Enrol enrol -> enrol(enrol);
       case UpstreamCommand.Bequeath bequeath -> bequeath(bequeath);

@@ -98,6 +98,19 @@ class PrimaryBehindTest {
   }
 
   @Test
+  void theAlarmComesOnlyWithThem() {
+    rig.refusesLacking = true;
+    rig.serve("earth.", 9, "a.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    assertThat(rig.alarms()).isEmpty();
+
+    rig.refusesLacking = false;
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    assertThat(rig.lacking.get(EARTH)).containsExactly(Name.of("a.earth."));
+  }
+
+  @Test
   void theyFollowEachVersionThatIsRefused() {
     rig.serve("earth.", 8, "a.earth. 60 IN A 10.0.0.1");
     rig.notifyOf("earth.");

@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
@@ -50,6 +51,9 @@ final class Rig {
 
     @Override
     public void setLacking(Name apex, List<Name> names) {
+      if (refusesLacking && !names.isEmpty()) {
+        throw new Refusal(Refusal.Reason.UNAVAILABLE, "try again");
+      }
       lacking.compute(apex, (_, _) -> names.isEmpty() ? null : names);
     }
 
@@ -75,6 +79,8 @@ final class Rig {
 
   /** By zone or catalog, the names that no island is to deny. */
   final Map<Name, List<Name>> lacking = new HashMap<>();
+
+  boolean refusesLacking;
 
   final Scheduler scheduler = new Scheduler();
   long skippedMs;
