@@ -215,6 +215,22 @@ class RealLinkTest {
     assertThat(space.runUntil(() -> b.read("a", Channel.DELTA) == 1, MINUTE)).isTrue();
   }
 
+  @Test
+  @KnownBug("short-contacts-hide-a-lower-rate")
+  void aLowerRateIsFoundThoughEachContactIsHardlyLongerThanARoundTrip() {
+    long everyMs = 3 * MINUTE;
+    Noise thin = Noise.NONE.through(new Modem(15_000, 1500));
+    space.link("a", "b", new Space.Hours(0, MINUTE, everyMs), 41_000, 20 * SECOND, thin).publish();
+    a = new Island(space, "a");
+    b = new Island(space, "b");
+    for (int contact = 0; contact < 100; contact++) {
+      a.write("b", Channel.DELTA, 40, 400);
+      a.write("b", Channel.REQUEST, 25, 60);
+      space.run(everyMs);
+    }
+    assertThat(hop().bitsPerSecond()).as("short-contacts-hide-a-lower-rate").isLessThan(20_000);
+  }
+
   private void open(long rate, long delayMs, Noise noise) {
     space.link("a", "b", ALWAYS, rate, delayMs, noise).publish();
     a = new Island(space, "a");
