@@ -45,7 +45,7 @@ Only the winners were built. The others were ruled out by reading.
 
 - One neighbour's blackout holds up publishing to the others, until `--no-wait`. At an authority it also keeps absent names missing, unless the replaced folders rule out a first site.
 - One message each way for each witness. It leaves when the gateways start, so an operator who reads the list first seldom waits.
-- A headquarters waits for three sites only. A `hide` that all three missed is still applied only when some other island reports it.
+- A headquarters waits for three sites only. A `hide` that all three missed is still applied only when some other island reports it, and the README keeps that line (`hide-that-the-keepers-missed`). Waiting for every site would never end, and waiting for the neighbours that are no sites would let one depot's blackout stop a whole fleet.
 
 ## `resume` waits for every gateway
 

@@ -5,6 +5,7 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.KnownLimit;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
@@ -406,6 +407,31 @@ class UnknownSitesTest {
     world.space.cutOff("s2", false);
     resolves("www.hq.");
     assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+  }
+
+  @Test
+  @KnownBug("hide-that-the-keepers-missed")
+  void aZoneStaysHiddenThoughOnlyAnotherSiteSawItGo() {
+    start("hq.", "owner.fleet.");
+    List<ZonePattern> medical = List.of(ZonePattern.of("medical.hq."));
+    add("hq", "medical.hq.", false);
+    order("owner", new FeedCommand.Subscribe(medical));
+    world.run(MINUTE);
+    Path backup = backUp("hq");
+    Stream.of("s0", "s1", "s2", "asker").forEach(it -> world.space.cutOff(it, true));
+    order("hq", new FeedCommand.Hide(medical));
+    world.run(MINUTE);
+    agreements = List.of();
+
+    var _ = world.site("hq").restoreClosed(backup, world.site("hq").machines(), 1000, Map.of());
+    reconnect();
+    world.space.cutOff("owner", true);
+    world.site("hq").resume();
+    world.run(2 * MINUTE);
+
+    assertThat(outcome("www.medical.hq."))
+        .as("hide-that-the-keepers-missed")
+        .isNotEqualTo(Status.OK);
   }
 
   @Test
