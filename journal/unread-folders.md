@@ -22,6 +22,8 @@ So over a damaged folder each zone takes the furthest of three: the leap, its ce
 
 **Closing goes through the log.** For the same reason the founding cannot close the suffixes. The gateway tells its island, with the rest of the folder's recollection, and `resume` waits for that. A recollection that is itself damaged closes them too.
 
+**What is left.** The serials and moves of a folder of 0.4 are still not read, so a jump after the backup shows an older serial (`serials-of-a-folder-of-0.4`, in `UnreadFolderIT`). The last 0.4 has no command that replays its log for a successor, and reading that folder would take pinning it again. That was not tried.
+
 ## The replicas' serials
 
 A restored replica waits for its origin. If that origin had gone back too, it confirmed an older serial than the replaced folder had shown. The recollection now has each replica's last version, and the guard against older serials takes it as its own.

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
@@ -139,9 +140,7 @@ class UnreadFolderIT {
 
   @Test
   void soDoesAFolderOf04() throws Exception {
-    Release.LAST.require();
-    String scenario = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['ZONES/earth.zone']\n";
-    try (Drill drill = new Drill(RunningLab.upUnswitched("replaced-04", scenario))) {
+    try (Drill drill = unswitched("replaced-04")) {
       Path backup = backUp(drill);
       drill.lab().command("hide", "earth.").ok();
       drill.kill(EARTH);
@@ -150,6 +149,27 @@ class UnreadFolderIT {
           .contains("publish --suffix");
       resumeClosed(drill);
     }
+  }
+
+  @Test
+  @KnownBug("serials-of-a-folder-of-0.4")
+  void aRestorePassesTheSerialsOfAFolderOf04() throws Exception {
+    try (Drill drill = unswitched("replaced-04-jump")) {
+      drill.lab().command("zone", "add", farm(drill, 1)).ok();
+      Path backup = backUp(drill);
+      drill.lab().command("zone", "load", farm(drill, DATE)).ok();
+      drill.kill(EARTH);
+
+      Shell.interisland("restore", backup, drill.config(EARTH), "--replace").ok();
+      resumeClosed(drill);
+      assertThat(farmSerial(drill)).as("serials-of-a-folder-of-0.4").isGreaterThan(DATE);
+    }
+  }
+
+  private static Drill unswitched(String name) throws IOException {
+    Release.LAST.require();
+    String scenario = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['ZONES/earth.zone']\n";
+    return new Drill(RunningLab.upUnswitched(name, scenario));
   }
 
   private static void damageBothLogs(Drill drill) throws IOException {
