@@ -59,6 +59,11 @@ We took a sound copy of the journal to be always better than a damaged one. Afte
 
 The device takes a fifth more, though the process writes nearly twice as much. We take it that two syncs side by side share one commit of the file system's journal. The time of an update was not measured.
 
+## What an independent check found
+
+It cut the power of a lone gateway 12 times on ext4 under updates, and each time damaged, deleted or replaced one copy. It also took an island from three members to one and back, and started on a full disk. No update was lost. It issued no tickets.
+A twin that is deleted while the gateway runs is made again only at the next start, and no alarm says so.
+
 ## What is left
 
 Both copies lie on one disk, so they do not outlast it. If both are damaged, `salvage` takes each entry from the copy that has it, and stops at the first that both lack.

@@ -41,7 +41,13 @@ We took the clocks on record to last until the island's time leaves them behind.
 
 We also took the latest date for time that had truly passed, and raised the offset's floor by it. In seed 8000423 fast clocks had given that date, so the island ran two tolerances ahead of right clocks for good, under `wrong-clock`. The floor now stays, and each report moves the time past the moment again while that is needed.
 
+## What an independent check found
+
+It reset a lone gateway's clock twice beside an origin at 0.6, with whole, partial, followed and own zones. The marks came and went as they should. It did not try an island of three.
+
 ## What is left
+
+By reading, a gateway that starts behind answers after 5 s even if no peer has reported by then. It shows no marks until enough have.
 
 A clock that is slow by less than the outage looks like a right one after a shorter outage. [The limits](../docs/reference/limits.md) have it.
 On a link that works one way only, the marks stay until the clocks are set right, since no round trip can date a heartbeat.

@@ -16,4 +16,6 @@ The wait was also written just after the rename that makes a founding count, so 
 
 **Tests.** The cases of `OneFolderTest` that begin with `norDoes`, and `aMajorityThatIsFormedPromptlyBeginsOnceTheFirstMomentsAreOver`.
 
-**What is left.** Clocks agree to 30 s, so a machine that is lost and formed again within a minute of the epoch is still believed. So is one whose peer's clock was set back alike.
+**What is left.** Clocks agree to 30 s, so a machine that is lost and formed again within a minute of the epoch is still believed. So is one whose peer's clock was set back alike, as the case `both-clocks-at-the-founding` shows.
+
+An independent check formed and restored two of three gateways promptly, and they served after the 20 s.

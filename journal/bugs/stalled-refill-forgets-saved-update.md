@@ -18,4 +18,8 @@ Term and position are compared as in an election, so the uncommitted end of a de
 
 **Cost.** A peer that restarts between the offer and the name makes the refill begin again, 2 s later. A peer of 0.6 says nothing, and counts as before.
 
-**What is left,** by reading. On five members, the majority that is asked may hold none that heard the other folder, if the leader of that time is gone and the follower that shared its update was cut off from that folder.
+**What is left.** On five members, the majority that is asked may hold none that heard the other folder, if the leader of that time is gone and the follower that shared its update was cut off from that folder. The case `stalled-refill-on-five` of `OneFolderTest` shows that the refill then goes through.
+
+Two ways to close that were weighed, and neither was built. A peer could count a third member's word that another folder runs, but greetings lag by half a second. Or any peer whose log has a later term than the checkpoint could object, and the leader's word be required. That should close it, but a refill from a slow source would no longer outlast an election.
+
+An independent check interrupted three refills on real processes, and refilled emptied folders from both versions during an upgrade. Nothing was lost. It did not try a stalled one.

@@ -2,14 +2,18 @@ package interisland.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.time.Scheduler;
 import interisland.cluster.log.FirstWait;
+import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.member.SimulatedIsland.Node;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,13 +63,8 @@ class OneFolderTest {
   void aRefillThatStalledWhileAnotherFolderHeldTheSeatBeginsAgain() {
     start(3);
     kill(c);
-    Node stalled = island.new Node(c.member.name());
-    stalled.start();
-    Path scratch = stalled.disk.root().resolve("scratch");
-    island.await("a request", () -> Folders.list(scratch).toString().contains("incoming"), 5000);
-    stalled.hosts().forEach(Scheduler.Host::pause);
+    Node stalled = stallRefillOfC();
     Runnable takeSeatBack = island.network.remember(c.member.address());
-    island.run(400); // The offer of a checkpoint now waits for it.
 
     c.start();
     island.assertConverges();
@@ -85,6 +84,51 @@ class OneFolderTest {
     a.start();
     island.await("the refill", stalled::serves, 30_000);
     island.assertConverges();
+  }
+
+  @Test
+  @KnownBug("stalled-refill-on-five")
+  void soDoesOneOnFiveMembersIfNoneThatItAsksHeardThatFolder() {
+    start(5);
+    kill(c);
+    Node stalled = stallRefillOfC();
+    Runnable takeSeatBack = island.network.remember(c.member.address());
+    island.isolate(a);
+    List<Node> rest = new ArrayList<>(island.nodes);
+    rest.removeAll(List.of(a, c));
+    Predicate<Node> leads = node -> node.log.role() == ReplicatedLog.Role.LEADER;
+    island.await("another leader", () -> rest.stream().anyMatch(leads), 5000);
+    Node leader = rest.stream().filter(leads).findFirst().orElseThrow();
+    rest.remove(leader);
+    rest.forEach(node -> island.network.cut(c.member.address(), node.member.address()));
+    c.start();
+    island.await("the old folder", c::serves, 5000);
+    island.isolate(rest.getLast());
+    island.write(leader, 1);
+    kill(leader, c);
+
+    island.network.heal();
+    Node holder = rest.getFirst();
+    for (Node node : List.of(a, rest.getLast())) {
+      island.network.cut(holder.member.address(), node.member.address());
+      island.network.cut(node.member.address(), holder.member.address());
+    }
+    takeSeatBack.run();
+    stalled.hosts().forEach(Scheduler.Host::resume);
+    assertThat(island.scheduler.runUntil(() -> Founding.holdsState(stalled.disk), 8000))
+        .as("stalled-refill-on-five")
+        .isFalse();
+  }
+
+  /** Returns an empty machine in C's place, which is paused with the offer of a refill unread. */
+  private Node stallRefillOfC() {
+    Node stalled = island.new Node(c.member.name());
+    stalled.start();
+    Path scratch = stalled.disk.root().resolve("scratch");
+    island.await("a request", () -> Folders.list(scratch).toString().contains("incoming"), 5000);
+    stalled.hosts().forEach(Scheduler.Host::pause);
+    island.run(400);
+    return stalled;
   }
 
   @ParameterizedTest
@@ -186,6 +230,23 @@ class OneFolderTest {
     island.run(30_000);
     assertThat(b.alarmKinds()).contains("first-start");
     assertWaitsFor(c);
+  }
+
+  @Test
+  @KnownBug("both-clocks-at-the-founding")
+  void norDoesOneWhosePeersClockWasSetBackAlike() {
+    startWithoutA();
+    long epoch = island.scheduler.millis();
+    island.run(120_000);
+    kill(b, c);
+    island.forgetHistory();
+    a.clockErrorMs = epoch - island.scheduler.millis();
+    b.clockErrorMs = a.clockErrorMs;
+    b.restartOn(formed(b, "input", prompt(b)));
+    a.start();
+
+    island.run(30_000);
+    assertThat(island.nodes).as("both-clocks-at-the-founding").noneMatch(Node::serves);
   }
 
   @Test
