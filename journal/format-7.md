@@ -28,11 +28,13 @@ This version sends no header while it waits, as it cannot know what its successo
 
 - **A salvage across the switch from 0.6 failed.** Each program numbers its scratch folders from one, and both named their result `salvaged-3`. The last 0.5 uses another word, which had hidden that. A new scratch folder now passes over names that exist.
 - **Putting an old checkpoint back does not make a log with two switches.** A gateway drops the entries before its spare checkpoint. All three programs still read the whole log from its remains, and rightly called it damaged. `TwoSwitchesIT` now appends the later entries to a copy of the old folder, as a member would have them that saved the log and could write no checkpoint.
-- **Packets that an island of 0.5 left at a relay are not read,** as [that version is cut off](neighbours-at-0.5.md). Nothing is lost: the streams start again once the upgraded island is heard, and its held names are asked for once more. `StoredLabIT` expects that of the sample of 0.5.
+- **Packets that an island of 0.5 left at a relay are not read,** as [that version is cut off](neighbours-at-0.5.md). Nothing is lost: the streams start again once the upgraded island is heard, and its held names are asked for once more. `StoredLabIT` expects that of the sample of 0.5. An independent check judged its count of requests looser than before, 3 to 6 in place of 3, and acceptable.
 
 ## The record of an upgrade
 
 `checks/history run --upgrade`, from 0.6.0, took two islands of three, one of one and a relay to this version. It struck 8 leaders and emptied 5 folders, with each version refilling the other. No promise was broken in 165,234 answers.
 That was one run at 500 lookups a second on a busy machine, so its times say little: it missed two time targets, which it was not asked to judge.
+
+An independent check restored and salvaged folders of 0.6 beside a neighbour at 0.6, and gave the new commands at a gateway of 0.6.0. It found no fault there. It did not try data of 0.4 or 0.5.
 
 **Tests.** `UpgradeFrom05IT`, `UpgradeFrom06IT`, `TwoSwitchesIT`, `PackageIT`, and the stored sample `formats-0.6.0.zip`.

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static interisland.simulation.WorldTest.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownLimit;
 import interisland.base.health.Alarms;
 import interisland.base.store.MemoryDisk;
 import interisland.dns.Name;
@@ -107,6 +108,14 @@ class ReplayTest {
     formAgain(0, Genesis.epochAt(gateway("earth").island().state().epoch() - earlierMs, true));
     replay();
     assertThat(fragmentsRead()).isZero();
+  }
+
+  @Test
+  @KnownLimit("replay-after-plain-form-in-the-past")
+  void norDoesItAfterAPlainFormUnderSuchAClock() {
+    formAgain(0, Genesis.epochAt(gateway("earth").island().state().epoch() - 1, false));
+    replay();
+    assertThat(fragmentsRead()).as("replay-after-plain-form-in-the-past").isZero();
   }
 
   @Test
