@@ -61,6 +61,17 @@ Each gateway tells its island what its replaced folder knew, and `resume` waited
 Every gateway says once in each epoch that it has no more to tell, restored or not. So an island that finds out later that it was formed again waits for none.
 `HiddenZonesIT.resumeWaitsForTheGatewayWhoseFolderAloneKnewOfAHide` shows it. The script `hide_known_only_to_a_stopped_gateway` now requires the refusal, and then goes on with `--without`.
 
+## What independent checks tried
+
+Two checks ran real processes: witnesses at 0.6, two islands that are each other's witness restored together in a move, a second restore and `site add` while the order was saved, a capped link, and `--no-wait` in a fleet with restarts. They found no leak, loss or wrong answer. One judged the altered checks as strict as before.
+
+- `resume` advised `--no-wait` twice at an authority. It now does so once. Two alarms still name the same island there.
+- `resume` lists a zone under "will get it" while its reported `hide` is only collected. That is meant, so that the operator repeats the order.
+- A `bad-bundles` about a forgotten site still stood a minute after that site's return. Nobody compared that with 0.6.
+- Neither tried `--without`, or islands of three.
+
+With the wait taken out by `checks/plant witnesses`, the simulation fails at seed 6.
+
 ## Two small mends beside it
 
 - `Feeds.Broadcast` inherited an empty `hidingChanged`, so a change of an own claim never had the served names looked at again. No wrong answer was traced to that. `FeedListener` now has no default methods, and listeners that want a few events extend an adapter.

@@ -78,15 +78,25 @@ final class ResumeCommand extends Order {
 
   @Override
   String describe(JsonNode result) {
-    return result.path("awaits_first_site").asBoolean()
-        ? """
-          %s
+    String said = describeSuffixes(result);
+    boolean firstSite = result.path("awaits_first_site").asBoolean();
+    if (firstSite) {
+      said +=
+          """
+
 
           A first site may have joined after the backup. So names that this island's zones lack get
-          SERVFAIL, which can stop a host's search list, until the neighbours are heard. If no site has
-          joined, and no `hide` is missing, end that with `interisland resume --all --no-wait`."""
-            .formatted(describeSuffixes(result))
-        : describeSuffixes(result);
+          SERVFAIL, which can stop a host's search list, until the neighbours are heard.""";
+    }
+    if (firstSite || result.path("deferred").asBoolean()) {
+      said +=
+          """
+
+
+          If no site and no `hide` is missing from the list that `interisland resume` gives, you
+          can end the wait with `interisland resume --all --no-wait`.""";
+    }
+    return said;
   }
 
   private String describeSuffixes(JsonNode result) {
@@ -96,8 +106,7 @@ final class ResumeCommand extends Order {
           Still waiting: %s
 
           The order is saved. The zones answer here, and are published once this island has heard
-          from: %s. They may know of a `hide` or a site that came after the backup. If none is
-          missing from `interisland resume`, you can give the order again with --no-wait."""
+          from: %s. They may know of a `hide` or a site that came after the backup."""
           .formatted(
               list(result.path("answering")),
               unordered(result, "waiting"),
