@@ -17,6 +17,7 @@ import interisland.node.gateway.Recollection;
 import interisland.node.gateway.Restoration;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.Rewind;
+import interisland.origin.suffixes.Resume;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.model.FeedCommand;
@@ -173,6 +174,8 @@ class OlderSerialTest {
 
     List.of("luna", "ceres", "tharsis").forEach(each -> world.space.cutOff(each, true));
     restore(origins, 100, Map.of(FARM, 120));
+    // The islands that could tell Earth of the lost serial stay away, so it is told not to wait.
+    order("earth", new Resume(List.of(), List.of(), true));
     restoreOverFolder(island, own, 0);
     world.space.cutOff(island, false);
     watch();
