@@ -87,6 +87,12 @@ class GuardsIT {
             expect(call, PUBLIC, ALL, 403);
           }
         }
+        case "token" -> {
+          expect(call, NODE, "", 401);
+          expect(call, NODE, ALL + "x", 401);
+          expect(call, NODE, FARM, 200);
+          assertThat(expect(call, PRIVATE, ALL, 403)).contains("only over TLS");
+        }
         case "update", "zone-admin", "island-admin" -> {
           expect(call, NODE, "", 401);
           expect(call, NODE, ALL + "x", 401);
