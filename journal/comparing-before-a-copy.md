@@ -13,4 +13,4 @@ A copy that is put off is declined in a new session, so the origin's other zones
 
 **Cost.** This reverses an earlier choice. An island that has fetched names, is cut off from their origin, and subscribes through a hub whose history does not reach them, no longer fills by itself. It serves its names, raises `feed-stalled` and names `refill`. The copy then crosses the link twice. Four tests that expected the copy at once now give `refill`, or let the origin answer.
 
-**What is left.** An origin can go back just after it has answered. No earlier question can exclude that, so the names are still kept aside until it has compared their last version.
+**What is left.** An origin can go back just after it has answered. No earlier question can exclude that, so the names are still kept aside until it has compared their last version. `andEvenIfItDidSoJustAfterItHadComparedThem` is an expected failure.

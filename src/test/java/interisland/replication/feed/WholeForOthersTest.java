@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -205,6 +206,29 @@ class WholeForOthersTest {
     assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
     ceres.order(new FeedCommand.Adopt("earth"));
     sea.awaitEqual("earth", earth, ceres);
+  }
+
+  @Test
+  @KnownBug("fork-after-the-comparison")
+  void andEvenIfItDidSoJustAfterItHadComparedThem(@TempDir Path folder) {
+    fetchAtCeres();
+    Runnable rollBack = earth.copyMemory(folder);
+    sea.network.lost = sent -> sent.to().equals("hub") && sent.channel() == Transport.Channel.REPLY;
+    earth.edit("earth");
+    sea.run(70_000);
+    Head held = ceres.zone("earth").head();
+    sea.network.open = (from, to) -> !(from.equals("hub") && to.equals("earth"));
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.run(10_000);
+
+    var _ = holdReplies();
+    rollBack.run();
+    earth.edit("earth", 2, 1, 4);
+    sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
+    sea.network.open = (_, _) -> true;
+    sea.run(900_000);
+
+    assertThat(ceres.zone("earth").head()).as("fork-after-the-comparison").isEqualTo(held);
   }
 
   @Test
