@@ -64,6 +64,7 @@ All unit tests passed at the first try, and yet 5 of the first 64 seeds with a `
 | They missed the zone for over 150 s, with all links up. | A question was taken for a repeat, as the last answer was unacknowledged. | One from the end of what was sent is always answered. |
 
 Of 1,200 fresh seeds, 8000064 met that stall too. In 8000763 a zone that its origin had listed again moved on before the copy came, and the deed alone dropped the replica. One that awaits a first copy is now kept for the next list.
+In 8000939 the zone had passed a restored island, so the next began with the same records at a later serial, and its tail did not fit. The tail now names that serial too.
 
 **Cost.** A subscriber keeps the replica's memory while the zone is awaited. A name that is new at the taker is denied, at the replica's true age, until the copy and its steps have come. Before, it could be fetched while the copy was on its way.
 If a former holder that may have steps is out of reach, the zone waits under `feed-stalled` for it, or for `refill`.

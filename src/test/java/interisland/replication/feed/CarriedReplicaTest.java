@@ -2,12 +2,15 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,23 @@ class CarriedReplicaTest extends AbsentSubscriber {
     passAnHour();
 
     assertMarsGetsEverySerial(luna);
+  }
+
+  /** A restored island has the next one begin so. No transaction leads to that serial. */
+  @Test
+  void norAreTheChangesSkippedOfAnIslandThatBeganAtALaterSerial() {
+    hearOfTheOfferToLuna(2);
+    cutMarsOff();
+    Zone export = Ledger.Copy.of(earth.zone(FARM)).withSerial(5000).built();
+    luna.replica.entry(() -> luna.install(export));
+    Island titan = moveOn("titan");
+
+    reconnect();
+
+    sea.awaitEqual(FARM, titan, mars);
+    Step oldest = mars.ledger.history(APEX, mars.ledger.oldestSequence(APEX), 1).getFirst();
+    assertThat(Serials.of(oldest.soaBefore())).isEqualTo(5000);
+    assertThat(mars.alarms()).isEmpty();
   }
 
   @Test

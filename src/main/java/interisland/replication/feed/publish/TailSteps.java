@@ -7,11 +7,11 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.TailPart;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
@@ -28,10 +28,14 @@ record TailSteps(Context context) {
    * Some transactions, or one piece. See {@link TailPart}.
    *
    * @param chain empty for a piece
-   * @param before the head that it follows. It is null after a piece, and in a row of 0.6
+   * @param before the version that it follows. It is null after a piece, and in a row of 0.6
    */
   private record Row(
-      long after, int pieces, byte[] chain, List<byte[]> scripts, @Nullable Head before) {}
+      long after,
+      int pieces,
+      byte[] chain,
+      List<byte[]> scripts,
+      TailPart.@Nullable Version before) {}
 
   /** Copies a zone's history from a sequence on. */
   void copy(Zone zone, long from) {
@@ -41,7 +45,9 @@ record TailSteps(Context context) {
       List<Step> steps = ledger.history(apex, after, FeedSender.SEGMENT_BYTES);
       long last = steps.getLast().sequence();
       int pieces = steps.getLast().pieces();
-      Head before = ledger.headAt(apex, after);
+      var before =
+          new TailPart.Version(
+              ledger.headAt(apex, after), Serials.of(steps.getFirst().soaBefore()));
       for (int index = 0; index < pieces; index++) {
         byte[] script = requireNonNull(ledger.piece(apex, last, index)).script();
         put(

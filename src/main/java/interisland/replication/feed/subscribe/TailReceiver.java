@@ -6,6 +6,7 @@ import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.Feed;
@@ -87,10 +88,9 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     }
     Listing last = feed.forks.lastListing(part.apex());
     boolean passedOn = last.id() == Control.Place.UNLISTED || feed.forks.isCarried(part.apex());
-    Head before = part.before();
-    if (passedOn && before != null && Arrays.equals(before.digest(), zone.head().digest())) {
-      // This origin may have been restored since, or have gone on from the head of an earlier stay.
-      context.ledger().passTo(part.apex(), zone.info(), before);
+    TailPart.Version before = part.before();
+    if (passedOn && before != null) {
+      takeUp(zone, before);
     }
     if (apply(part)) {
       return;
@@ -100,6 +100,23 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       release(feed, part.apex());
     } else {
       var _ = feed.forks.endDraining(part.apex());
+    }
+  }
+
+  /**
+   * Gives a replica that was passed on the version that the sender's tail follows, if that has the
+   * same records. The sender may have been restored since, have gone on from the head of an earlier
+   * stay, or have begun at a later serial.
+   */
+  private void takeUp(Zone zone, TailPart.Version version) {
+    Head head = version.head();
+    if (Arrays.equals(head.digest(), zone.head().digest())) {
+      context.ledger().passTo(zone.apex(), zone.info(), head);
+    } else if (Serials.isNewer(version.serial(), Serials.of(requireNonNull(zone.soa())))) {
+      Ledger.Copy leapt = new Ledger.Copy(zone, zone.head().digest()).withSerial(version.serial());
+      if (Arrays.equals(head.digest(), leapt.digest())) {
+        context.ledger().install(leapt, zone.info(), head);
+      }
     }
   }
 

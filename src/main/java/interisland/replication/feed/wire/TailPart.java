@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param chain the zone's hash chain after the transactions
  * @param encoded empty in the message that ends the tail
  * @param onward only in that message
- * @param before the sender's head at {@code after}, in the first part of a stored stretch
+ * @param before the sender's version at {@code after}, in the first part of a stored stretch
  */
 public record TailPart(
     Name apex,
@@ -29,7 +29,10 @@ public record TailPart(
     byte[] chain,
     byte[] encoded,
     @Nullable Onward onward,
-    @Nullable Head before) {
+    @Nullable Version before) {
+  /** A head, and the serial that the zone had there. */
+  public record Version(Head head, int serial) {}
+
   /** The zone's next origin, which it has left too, and whose tail goes on from this one. */
   public record Onward(String island, long epoch) {}
 
@@ -58,7 +61,8 @@ public record TailPart(
       out.text(onward.island).varint(onward.epoch);
     } else if (before != null) {
       // An island of 0.6 reads the first two fields as an onward origin, which it ignores here.
-      out.text("").varint(before.epoch()).sized(before.chain()).sized(before.digest());
+      Head head = before.head;
+      out.text("").varint(head.epoch()).sized(head.chain()).sized(head.digest()).u32(before.serial);
     }
     byte[] message = out.toBytes();
     for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
@@ -86,7 +90,10 @@ public record TailPart(
     if (encoded.length == 0) {
       return end(apex, after, onward);
     }
-    Head before = onward == null ? null : new Head(onward.epoch, after, hash(in), hash(in));
+    Version before =
+        onward == null
+            ? null
+            : new Version(new Head(onward.epoch, after, hash(in), hash(in)), in.u32());
     return new TailPart(apex, after, pieces, transactions, chain, encoded, null, before);
   }
 
