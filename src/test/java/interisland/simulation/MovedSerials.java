@@ -41,6 +41,7 @@ final class MovedSerials {
   private final Set<Site> changers = new HashSet<>();
 
   private final Set<Site> opened = new HashSet<>();
+  private @Nullable Rr lastSoa;
   private boolean maySkip;
 
   MovedSerials(SideZones zones, Name apex) {
@@ -73,6 +74,9 @@ final class MovedSerials {
       if (island.suffixes().isClosed(apex)) {
         changers.add(site);
       }
+      // A known issue: after a restore a zone begins at a later serial, and no tail leads to that.
+      maySkip |= replaced && zones.hasRestored() && lastSoa != null && !lastSoa.equals(zone.soa());
+      lastSoa = zone.soa();
       freeSince.remove(site);
       long sequence = zone.head().sequence();
       Stay stay = replaced ? null : stays.get(site);

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
@@ -11,7 +12,9 @@ import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,7 +160,7 @@ class CarriedReplicaTest extends AbsentSubscriber {
   }
 
   @Test
-  void aGiverThatWasSwitchedOffHoldsUpNoZoneThatChangedWhileItWasHidden() {
+  void aRefillEndsTheWaitForAGiverThatMayHaveStepsAndIsOutOfReach() {
     hearOfTheOfferToLuna(2);
     cutMarsOff();
     addAtLuna();
@@ -166,9 +169,50 @@ class CarriedReplicaTest extends AbsentSubscriber {
     luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
 
     sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
-    sea.run(70_000);
+    sea.run(900_000);
+    assertThat(mars.alarms()).anyMatch(alarm -> alarm.startsWith("feed-stalled earth"));
+
+    mars.order(new FeedCommand.Refill(APEX));
 
     sea.awaitEqual(FARM, luna, mars);
+  }
+
+  @Test
+  void theGiverIsAskedAgainSinceItMayHaveHadTheZoneBack() {
+    hearOfTheOfferToLuna(2);
+    cutMarsOff();
+    offer("earth");
+    edit(earth, 2);
+    move(earth, luna);
+
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
+    sea.couriers.release("mars");
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  /** An island that was ever restored adds the zone so, which begins another strand. */
+  @Test
+  @KnownBug("tail-before-a-leap")
+  void theTailIsSentThoughTheNewIslandBeginsAtALaterSerial() {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    offer("luna");
+    Zone export = Ledger.Copy.of(earth.zone(FARM)).withSerial(5000).built();
+    luna.replica.entry(() -> luna.install(export));
+    sea.run(70_000);
+    List<Integer> serials = new ArrayList<>();
+    mars.watch(
+        zones ->
+            Optional.ofNullable(zones.get(APEX))
+                .map(Zone::soa)
+                .map(Serials::of)
+                .ifPresent(serials::add));
+
+    reconnect();
+
+    assertThat(serials).as("tail-before-a-leap").contains(3);
   }
 
   @Test

@@ -212,13 +212,13 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /**
    * The islands that may have had the zone between the replica's maker and the holder, likeliest
-   * first. There are none if the maker gave it straight to the holder.
+   * first. Even a maker that gave it to the holder may have had it back in between.
    */
   private Stream<String> islandsBefore(Deed deed, Carried carried) {
     Title title = registry.topology().federation.title(deed.suffix());
     Stream<String> unseen =
         title == null || deed.giver().equals(carried.maker()) || deed.giver().equals(Deed.NOBODY)
-            ? Stream.empty()
+            ? Stream.of(deed.giver())
             : Stream.concat(Stream.of(deed.giver()), title.islands().stream())
                 .filter(island -> !island.equals(carried.maker()));
     return Stream.concat(carried.holders().stream(), unseen)
