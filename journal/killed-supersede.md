@@ -38,3 +38,5 @@ One log entry every 2 s during a superseding backup. The first backup after a ki
 ## Checks
 
 `KilledSupersedeIT` has each row on a real gateway. It replaces the expected failure in `CeilingsTest`, whose commands were the same as those of a living `--supersede`, since the waiting is the route's work. The simulation's operator takes every other caller for silent, so it draws the race often.
+
+An independent check killed or paused the command at eight moments, took an ordinary backup each time, and restored the files that held. Serials rose each time.

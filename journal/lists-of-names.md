@@ -16,7 +16,7 @@
 
 ## The rule
 
-A line that begins with a name and goes on with words gives that name, as before. A line of only names and figures gives all of them, and so does one that begins with an address. Any other line must have exactly one name. Otherwise the whole file is refused, with the line.
+A line that begins with a name, and goes on with its record or a remark, gives that name as before. A line of only names and figures gives all of them, and so does one that begins with an address. Any other line must have exactly one name. Otherwise the whole file is refused, with the line.
 
 A lone word may be a top-level name, such as `earth`, or a column's title. The usual titles are left out and other words are taken, each with a warning.
 
@@ -26,3 +26,5 @@ Text outside ASCII is refused, as everywhere else: the JDK converts by IDNA 2003
 
 Five sample lists were written again in 129 ways, as editors and spreadsheets save them. 108 gave the same names. Ten were refused with their line: titles, fences and `sep=` lines. Two took a second header row for a name, with a warning. Seven had no rows, and now get a warning.
 Two lost a name in silence, because a spreadsheet's error in the first column began with `#`. Those errors no longer begin a comment.
+
+An independent check tried 29 kinds of line, and found one misread. A log's line that began with the client's name gave that name, since any words after a leading name passed for a remark. The first name now wins only before a record's type, or if the other names are its zones.

@@ -39,3 +39,8 @@ A restore cuts the history, and two rules had relied on a base that never change
 - The command reads and writes the file once more.
 - A read-only file that is overwritten is still [a limit](../docs/reference/limits.md).
 - An island that is formed from an export has no last file. That export may add records, but deleting one takes a fresh export.
+
+## What an independent check tried
+
+It took edits back, loaded stale copies, and used hard links, pipes, includes and a restore. A file that was mounted by itself could not be renamed over, so it lost its exception and never got a new base. It now keeps its base, like a read-only one.
+A stale copy over an included file still undoes a load, since only the outer file has a base. The limits say so.

@@ -145,8 +145,8 @@ final class NameList {
     }
     List<Field> words = only(fields, Kind.WORD).toList();
     Field first = fields.getFirst();
-    if (first.kind == Kind.NAME && !words.isEmpty()) {
-      return List.of(first.name()); // the rest is its record, or a remark
+    if (first.kind == Kind.NAME && !words.isEmpty() && isAboutItsFirstName(fields)) {
+      return List.of(first.name());
     }
     List<Name> names =
         Stream.concat(only(fields, Kind.NAME), only(fields, Kind.ODD))
@@ -166,6 +166,24 @@ final class NameList {
               .formatted(names.get(0), names.get(1)));
     }
     return names.isEmpty() ? withoutDots(fields, words) : names;
+  }
+
+  /**
+   * Whether the rest is that name's record, or a remark that names only its zones. A log's line may
+   * begin with the name of the client.
+   */
+  private static boolean isAboutItsFirstName(List<Field> fields) {
+    Name first = fields.getFirst().name();
+    List<Field> rest = fields.subList(1, fields.size());
+    boolean isRecord =
+        rest.stream()
+            .takeWhile(field -> field.kind == Kind.FIGURE || isTypeOrClass(field))
+            .map(field -> Type.value(field.text))
+            .anyMatch(type -> type >= 0 && type != Type.A && type != Type.AAAA);
+    return isRecord
+        || rest.stream()
+            .filter(field -> field.kind == Kind.NAME || field.kind == Kind.ODD)
+            .allMatch(field -> first.isWithin(field.name()));
   }
 
   /** Such a line has the titles of columns, or a name of one label. */

@@ -1,6 +1,7 @@
 package interisland.zone.file;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -50,7 +51,18 @@ public final class BaseComments {
         && Files.isWritable(file)
         && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OWNER_WRITE)
         && Files.isWritable(folder())
+        && !isMounted()
         && !find(1).isEmpty();
+  }
+
+  /** A file that is mounted by itself, as into a container, cannot be replaced. */
+  private boolean isMounted() {
+    try {
+      String mounts = new String(Files.readAllBytes(Path.of("/proc/self/mounts")), UTF_8);
+      return mounts.contains(" " + file.toString().replace(" ", "\\040") + " ");
+    } catch (IOException _) {
+      return false; // a chroot may have no table of mounts
+    }
   }
 
   /** Replaces the file in one step. Every other byte stays, and so does its mode. */
