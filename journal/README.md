@@ -47,7 +47,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [older-serials](older-serials.md) | keeping serials rising when a history ends |
 | [serial-ceilings](serial-ceilings.md) | a bound on serials that every backup knows |
 | [killed-supersede](killed-supersede.md) | what the next backup does about new ceilings that no backup has finished |
-| [serials-beyond-the-ceiling](serials-beyond-the-ceiling.md) | four ways past a ceiling: a slow clock, overrides, a new origin, and half the circle |
+| [serials-beyond-the-ceiling](serials-beyond-the-ceiling.md) | ways past a ceiling: a slow clock, overrides, a new origin, a zone that comes back, and half the circle |
 | [load-bases](load-bases.md) | how a file shows which updates it has seen |
 | [moving-the-base](moving-the-base.md) | why a load writes to its file, so that no copy undoes an edit |
 | [lists-of-names](lists-of-names.md) | how `preload` finds the names in counted lists, hosts files and logs |

@@ -1,6 +1,6 @@
-# Four serials that the ceilings did not cover
+# Serials that the ceilings did not cover
 
-[Ceilings](serial-ceilings.md) need a right clock, a first serial that every backup knows, and an origin that hands its ceiling on. Each case here lacked one of those. All were found by reading, and each has a test that fails without its mend.
+[Ceilings](serial-ceilings.md) need a right clock, a first serial that every backup knows, and an origin that hands its ceiling on. Each case here lacked one of those. Each has a test that fails without its mend.
 
 ## A clock that is slow at the restore
 
@@ -36,16 +36,29 @@ An island from before format 6 does not know when it was founded, so its first o
 
 A removed island hands over nothing. Its successor began at the file's serial, or one past its own replica's, and so counted through serials that the old origin may have given. A secondary that held one of them kept other records under it.
 
-A zone under such a suffix now leaps by a million for each generation of the deed (`UnseenSerials`). An island that passes the suffix on adds that to the ceilings in its papers, and the next holder leaps too.
+A zone under such a suffix now leaps by a million for each such deed that the island has seen, and by one for each second of the deed's date since 2027 (`UnseenSerials`). The date stands in for deeds from before the island joined. An island that passes the suffix on adds that to the ceilings in its papers, and the next holder leaps too.
 
 | option | verdict |
 |---|---|
 | Leap as after a rebuilding | Three leaps of 1,000 million pass half the circle. |
 | Begin at the date in minutes, as a new site does | A file with a date for its serial is above that already, and would not leap. A first serial must also be the same in each command of an upload. |
-| One million, whatever the generation | Two origins in turn would begin one file at one serial. |
+| One million, every time | Two origins in turn would begin one file at one serial. |
+| A million for each generation of the deed, up to 100 | Built first, in the belief that generations count moves. They are times, so the leap was always 100 million. An independent check saw two origins in turn both begin at 100,000,001 (`two_origins_begin_at_one_serial`). |
 | Leap the zones that an island is formed with, too | A new site's file is already written with its first serial, and would be older than its zone. |
 
 The margin is a guess, as for a new site. An island that holds a later serial still withholds the zone under `older-serial`.
+
+## A zone that comes back
+
+Seed 8000188 found this one, which is older than the others' mends. Tharsis was backed up with a zone of its own. The zone moved to Earth, whose `--supersede` raised its ceiling, and came back with that ceiling. Tharsis gave it serial 399,997,548, and a restore from the backup then gave 300,008,992.
+
+| option | verdict |
+|---|---|
+| Call it the limit of resuming a zone that has moved | The zone is at home again, so the operator is right to resume it. |
+| Always keep the former ceiling | It would go on binding after the backups that knew it were void. |
+| **Keep it, unless a reset has been settled since the zone left** | Chosen. A `zone add` above it is refused, and names the `--supersede` to give. |
+
+A zone that left under 0.6 has no note of when, and takes the other island's ceiling as before.
 
 ## Half the circle
 
@@ -53,3 +66,7 @@ After a restore from a void backup, a neighbour tells the origin which serials i
 
 The neighbour now appends each serial's sequence. A later sequence is past the backup, however the serials compare. An earlier one proves nothing, since it may be of a fork, so the serials still decide there, as they do for a neighbour of 0.6.
 Refusing a jump that passes half the circle was weighed and dropped: it is how RFC 1982 lowers a serial. Replicas already followed their origin by sequence.
+
+## What an independent check tried
+
+It restored from a void backup beside an island of 0.6, as origin and as subscriber, and the serial passed the neighbour's. A start ten minutes after a restore raised serials by 6,000, so the runbook now has the signer read its serial after `resume`. It found the fault of the generations above.

@@ -614,6 +614,34 @@ class EarlierLifeTest {
     assertThat(serialOf(SHOP) - shown).isGreaterThanOrEqualTo(100_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatComesBackStaysUnderTheCeilingOfABackupFromBeforeItLeft(boolean voided) {
+    start(Neighbour.WHOLE);
+    add(SHOP, 1);
+    order("earth", new CeilingCommand.BackingUp());
+    giveMars(SHOP);
+    world.run(20_000);
+    byte[] part = CopyCodec.encode(zone(SHOP, 1)).next();
+    order("mars", new OwnZoneCommand.Add(SHOP, 1, 0, part, true, World.DAY, true));
+    order("earth", new OwnZoneCommand.Remove(SHOP));
+    long round = order("mars", new CeilingCommand.Supersede(List.of(new Jump(SHOP, 900_000_000))));
+    world.run(1000);
+    order("mars", new CeilingCommand.Superseded(round));
+    if (voided) {
+      makeRoom(EARTH, 1);
+    }
+    giveMars();
+    world.run(20_000);
+
+    if (!voided) {
+      assertThatThrownBy(() -> add(SHOP, 900_000_000)).hasMessageContaining("above its ceiling");
+      makeRoom(SHOP, 900_000_000);
+    }
+    add(SHOP, 900_000_000);
+    assertThat(serialOf(SHOP)).isEqualTo(900_000_000);
+  }
+
   @Test
   void aZoneThatHasMovedAwayAndHasPassedTheToldSerialDoesNotLeap() {
     start(Neighbour.WHOLE);

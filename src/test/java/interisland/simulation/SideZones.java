@@ -47,6 +47,7 @@ final class SideZones {
   private final Map<StateContext, Integer> shown = new HashMap<>();
   private final Set<StateContext> rewound = new HashSet<>();
   private int addresses;
+  private long nextRoomAtMs;
 
   SideZones(Trial trial, RandomGenerator random) {
     this.trial = trial;
@@ -115,7 +116,21 @@ final class SideZones {
         through,
         through.gateway().island().state().propose(command),
         _ -> done.run(),
-        refusal -> referee.note(what + " is refused: " + refusal.getMessage()));
+        refusal -> {
+          referee.note(what + " is refused: " + refusal.getMessage());
+          if (command instanceof OwnZoneCommand.Add
+              && refusal.getMessage().contains("--supersede")) {
+            makeRoom(through);
+          }
+        });
+  }
+
+  /** Does as the refusal says, but not so often that each attempt would void the last. */
+  private void makeRoom(Machine through) {
+    if (through.serves() && world.millis() >= nextRoomAtMs) {
+      nextRoomAtMs = world.millis() + 3000;
+      trial.operator.supersede(through, List.of());
+    }
   }
 
   /** Adds a zone with these records, unless it is there. Returns whether it was. */

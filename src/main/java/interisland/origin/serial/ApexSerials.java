@@ -83,6 +83,13 @@ final class ApexSerials {
   /** Whether the last restore took the zone's serial from the operator or a folder. */
   boolean chosen;
 
+  /**
+   * The last roll call before the zone moved away, until another begins here. Backups from before
+   * the move hold until a later one is settled.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable Long leftInRound;
+
   /** The head to go on from, if a zone with this digest comes back just as it ended here. */
   @Nullable Head formerHead(long epoch, byte[] digest) {
     return returning != null

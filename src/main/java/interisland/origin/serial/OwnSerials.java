@@ -253,6 +253,7 @@ public final class OwnSerials {
     record.ending = null;
     record.inherited = null;
     record.movedAway = false;
+    record.leftInRound = null;
     record.returning = null;
     record.write(store, apex);
     return sequence;
@@ -451,8 +452,10 @@ public final class OwnSerials {
   }
 
   /** Notes that another island may number an own zone from now on, or that none has after all. */
-  public static void setMovedAway(Store store, Name apex, boolean moved) {
+  public static void setMovedAway(StateContext state, Name apex, boolean moved) {
+    Store store = state.store();
     ApexSerials record = ApexSerials.read(store, apex);
+    record.leftInRound = moved ? IslandSerials.read(state).round : null;
     record.movedAway = moved;
     record.inherited = moved ? record.inherited : null;
     record.write(store, apex);
@@ -466,7 +469,7 @@ public final class OwnSerials {
     change(
         apex,
         record -> {
-          record.line = inheritedLine(ceiling);
+          record.line = underFormerCeiling(apex, record, inheritedLine(ceiling));
           record.inherited = ceiling.serial();
           record.unbounded = false;
         });
@@ -496,6 +499,27 @@ public final class OwnSerials {
       height = Math.min(target, height + Integer.MAX_VALUE);
       moveOn(zone.apex(), line.serial(height));
     }
+  }
+
+  /**
+   * Another island may have raised the ceiling while the zone was away. A backup from before the
+   * move knows nothing of that, so the ceiling that it knows goes on binding.
+   */
+  private Line underFormerCeiling(Name apex, ApexSerials record, Line inherited) {
+    IslandSerials island = IslandSerials.read(state);
+    Zone zone = own(apex);
+    Line former = zone != null ? lineOf(zone, record) : record.line;
+    if (former == null
+        || record.leftInRound == null
+        || island.settled > record.leftInRound
+        || island.backups == IslandSerials.Backups.NONE) {
+      return inherited;
+    }
+    long now = island.now(state);
+    long limit = inherited.height(former.pin()) + former.limit(now, island.settled);
+    return limit >= inherited.ceiling(now)
+        ? inherited
+        : Line.through(inherited.pin(), limit, now).withFloor(inherited.floor());
   }
 
   private Line inheritedLine(Ceiling ceiling) {

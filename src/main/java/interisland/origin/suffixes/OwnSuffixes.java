@@ -425,7 +425,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
   public void outdated(Name apex) {
     if (ownZone(apex) != null && outdated.add(apex)) {
       replica.store().put(outdatedKey(apex), new byte[0]);
-      OwnSerials.setMovedAway(replica.store(), apex, true);
+      OwnSerials.setMovedAway(replica, apex, true);
       replica.zones().bar(apex, true);
       save();
     }
@@ -437,7 +437,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
       replica.store().delete(outdatedKey(apex));
       save();
       if (ownZone(apex) != null) {
-        OwnSerials.setMovedAway(replica.store(), apex, false);
+        OwnSerials.setMovedAway(replica, apex, false);
         replica.zones().bar(apex, bars(apex));
       }
     }

@@ -129,10 +129,25 @@ class StandingTest {
     }
 
     Island origin = handedOn ? luna : earth;
-    var serials = new OwnSerials(origin.replica.state, origin.ledger);
-    assertThat(serials.numbering(APEX).firstSerial(500)).isGreaterThan(1_000_000);
-    assertThat(serials.numbering(Name.of("other." + origin.name + ".")).firstSerial(500))
-        .isEqualTo(500);
+    assertThat(firstSerial(origin, APEX)).isGreaterThan(1_000_000);
+    assertThat(firstSerial(origin, Name.of("other." + origin.name + "."))).isEqualTo(500);
+  }
+
+  @Test
+  void theNextSuchOriginBeginsTheSameFileFurtherOn() {
+    earth.order(new DirectoryCommand.Remove("mars", false));
+    offer("mars.", luna);
+    int first = firstSerial(luna, Name.of("mars."));
+
+    earth.order(new DirectoryCommand.Remove("luna", false));
+    offer("mars.", earth);
+
+    assertThat(first).isGreaterThan(1_000_000);
+    assertThat(firstSerial(earth, Name.of("mars."))).isGreaterThanOrEqualTo(first + 1_000_000);
+  }
+
+  private static int firstSerial(Island island, Name apex) {
+    return new OwnSerials(island.replica.state, island.ledger).numbering(apex).firstSerial(500);
   }
 
   @Test

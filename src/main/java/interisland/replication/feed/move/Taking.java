@@ -63,6 +63,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     for (Name suffix : suffixes) {
       Deed old = before.of(suffix);
       Deed deed = after.of(suffix);
+      if (deed != null && deed.suffix().equals(suffix) && !deed.equals(old)) {
+        new UnseenSerials(context.store()).seen(deed);
+      }
       if (deed != null && deed.holder().equals(context.island())) {
         if (founding && deed.generation() == 0) {
           continue; // a founder's suffix is open, or awaits resume
@@ -113,8 +116,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     if (gained) {
       // Only its papers show that a giver has handed over all that it knew.
       Deed taken = papers != null && old != null ? old : deed;
-      new UnseenSerials(context.store())
-          .gained(suffix, taken.giver().equals(Deed.NOBODY) ? taken.generation() : 0);
+      new UnseenSerials(context.store()).gained(suffix, taken);
     }
     if (papers != null) {
       // An island that was formed from an export has had the deed without knowing what it promised.
