@@ -58,7 +58,7 @@ Seed 8000188 found this one, which is older than the others' mends. Tharsis was 
 | Always keep the former ceiling | It would go on binding after the backups that knew it were void. |
 | **Keep it, unless a reset has been settled since the zone left** | Chosen. A `zone add` above it is refused, and names the `--supersede` to give. |
 
-A zone that left under 0.6 has no note of when, and takes the other island's ceiling as before.
+A zone that left under 0.6 has no note of when, so it always keeps its former ceiling.
 
 ## Half the circle
 
@@ -70,3 +70,8 @@ Refusing a jump that passes half the circle was weighed and dropped: it is how R
 ## What an independent check tried
 
 It restored from a void backup beside an island of 0.6, as origin and as subscriber, and the serial passed the neighbour's. A start ten minutes after a restore raised serials by 6,000, so the runbook now has the signer read its serial after `resume`. It found the fault of the generations above.
+
+## What is left
+
+- A new island that is formed with a removed island's zone files does not leap. Nor does an island that gets the suffix at second hand, for a zone that the giver never held, unless it saw the deed of the removal just before its own.
+- If overrides from before format 6 changed more than once a second, their serial is ahead of the clock. A backup without them cannot know that.

@@ -509,10 +509,10 @@ public final class OwnSerials {
     IslandSerials island = IslandSerials.read(state);
     Zone zone = own(apex);
     Line former = zone != null ? lineOf(zone, record) : record.line;
-    if (former == null
-        || record.leftInRound == null
-        || island.settled > record.leftInRound
-        || island.backups == IslandSerials.Backups.NONE) {
+    // Version 0.6 did not note when a zone left.
+    boolean mayBeInBackup =
+        record.leftInRound == null ? record.movedAway : island.settled <= record.leftInRound;
+    if (former == null || !mayBeInBackup || island.backups == IslandSerials.Backups.NONE) {
       return inherited;
     }
     long now = island.now(state);

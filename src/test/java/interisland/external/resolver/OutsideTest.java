@@ -3,7 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
+import interisland.KnownLimit;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -1235,7 +1235,7 @@ class OutsideTest {
   }
 
   @Test
-  @KnownBug("moved-to-its-override")
+  @KnownLimit("moved-to-its-override")
   void aNameThatMovedToTheAddressOfItsOverrideHasItOnceThatHasEnded() {
     fetch(mars, "www.earth.");
     override("www.earth. 300 IN A 10.7.7.7");

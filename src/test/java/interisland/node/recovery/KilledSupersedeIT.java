@@ -3,10 +3,12 @@ package interisland.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,24 @@ class KilledSupersedeIT {
 
       assertThat(backUp(drill, "later")).doesNotContain("void");
       assertThat(restore(drill, "after")).isGreaterThan(JUMP);
+    }
+  }
+
+  @Test
+  @KnownBug("plain-download-leaves-a-reset-open")
+  void aProgramThatOnlyDownloadsGetsABackupThatTheEarlierOnesPass() throws Exception {
+    try (Drill drill = Drill.alone("downloaded-supersede", 1)) {
+      backUp(drill, "before");
+      tell(drill, CeilingRoutes.SAVING, begin(drill));
+      try (var in =
+          drill.client("earth-1").download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
+        Files.copy(in, drill.file("after"));
+      }
+
+      long shown = restore(drill, "after");
+      assertThat(restore(drill, "before"))
+          .as("plain-download-leaves-a-reset-open")
+          .isGreaterThan(shown);
     }
   }
 

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import interisland.zone.file.Base;
@@ -13,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,24 @@ class MovedBaseIT {
           .contains("may be a copy");
       edit(withMode(file, "rw-r--r--"), 20, text -> text.replace(PUMP, ""));
       lab.command("zone", "load", withMode(file, mode)).ok();
+    }
+  }
+
+  @Test
+  @KnownBug("copy-after-forming-revives-a-record")
+  void norDoesOneAfterAnIslandWasFormedFromTheEditedFile(@TempDir Path folder) throws Exception {
+    String edited =
+        Base.MARK
+            + "4-0123456789abcdef\nearth. 60 SOA ns.earth. a.earth. 4 600 60 3600 60\nearth. 60 NS ns.test.\n";
+    Path file = Files.writeString(folder.resolve("earth.zone"), edited);
+    String island = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['%s']\n".formatted(file);
+    try (Drill drill = new Drill(RunningLab.up("formed-from-edit", island))) {
+      Path copy = Files.writeString(drill.file("copy"), edited + BARN);
+      var _ = drill.lab().command("zone", "load", edit(copy, 5, text -> text));
+
+      assertThat(drill.outcome("earth-1", "barn.earth."))
+          .as("copy-after-forming-revives-a-record")
+          .isEqualTo("nxdomain");
     }
   }
 
