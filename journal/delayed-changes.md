@@ -53,3 +53,5 @@ Each command costs one more call. Tests: `ResentUpdateTest`, `StampsTest`, `Aban
 - A second stall of one TCP connection passed, since the first one's lag was taken for the client's clock. A late update now counts only on a connection that has had no timely one. The cost is that a client whose clock is set back is refused after each silence, until it retries for that long or reconnects.
 
 It found no fault with pipes that pause, stopped gateways and commands, or held `zone load`, `zone remove` and `zone set`.
+
+Sending the rest first opened the file again by its path. A second check replaced the file during the stall, and the command sent the rest of the wrong one and reported success. It now goes on only while the file's identity, size and time are the same.

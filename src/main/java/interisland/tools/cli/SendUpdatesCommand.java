@@ -55,11 +55,13 @@ final class SendUpdatesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    UpdateCalls.Again again =
+        file == null ? this::transactions : UpdateCalls.whileUnchanged(Path.of(file));
     try (InputStream transactions = transactions()) {
       UpdateCalls calls = new UpdateCalls(target.authorized());
       JsonNode result =
           file == null || (!file.equals("-") && Files.isRegularFile(Path.of(file)))
-              ? calls.send(transactions::transferTo, this::transactions, 0)
+              ? calls.send(transactions::transferTo, again, 0)
               : sendInParts(calls, new UpdateStream(transactions));
       output.result(result, () -> describe(result));
       return 0;

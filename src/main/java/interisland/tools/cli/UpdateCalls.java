@@ -1,12 +1,13 @@
 package interisland.tools.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 final class UpdateCalls {
   private static final String PATH = "/v1/updates";
   private static final JsonFactory JSON = new JsonFactory();
+  private static final String IDENTITY = "fileKey,size,lastModifiedTime";
   private static final int MAX_CALLS_IN_VAIN = 5;
 
   /** Opens a body's bytes once more, or gives null if they are gone. */
@@ -32,6 +34,22 @@ final class UpdateCalls {
 
   UpdateCalls(ApiClient client) {
     this.client = client;
+  }
+
+  /** Opens a file again only while it is as it is now, since the rest of another would not fit. */
+  static Again whileUnchanged(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return () -> null;
+    }
+    Map<String, Object> first = Files.readAttributes(file, IDENTITY);
+    return () -> {
+      InputStream in = Files.newInputStream(file);
+      if (Files.readAttributes(file, IDENTITY).equals(first)) {
+        return in;
+      }
+      in.close();
+      return null;
+    };
   }
 
   long applied() {
@@ -97,6 +115,10 @@ final class UpdateCalls {
   }
 
   private static InputStream reopen(Again again) throws IOException {
-    return requireNonNull(again.open());
+    InputStream in = again.open();
+    if (in == null) {
+      throw new IOException("the file has changed while it was being sent");
+    }
+    return in;
   }
 }

@@ -11,14 +11,19 @@ import interisland.serve.http.Stamps;
 import interisland.tools.client.ApiClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** A stand-in gateway says that each call but the last was overtaken. */
@@ -40,6 +45,19 @@ class UpdateCallsTest {
   @Test
   void aLaterRefusalNamesTheFilesOwnLine() {
     assertThatThrownBy(() -> send(400, 3, 0)).hasMessageContaining("line 5: bad (3 saved before");
+  }
+
+  @Test
+  void aFileThatWasReplacedIsNotReadAgain(@TempDir Path folder) throws IOException {
+    Path file = Files.write(folder.resolve("edits"), FILE);
+    UpdateCalls.Again again = UpdateCalls.whileUnchanged(file);
+    try (InputStream same = again.open()) {
+      assertThat(same).hasBinaryContent(FILE);
+    }
+
+    Files.move(
+        Files.write(folder.resolve("next"), FILE), file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(again.open()).isNull();
   }
 
   private JsonNode send(int lastStatus, int... saved) throws IOException {
