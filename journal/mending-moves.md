@@ -66,8 +66,10 @@ All unit tests passed at the first try, and yet 5 of the first 64 seeds with a `
 Of 1,200 fresh seeds, 8000064 met that stall too. In 8000763 a zone that its origin had listed again moved on before the copy came, and the deed alone dropped the replica. One that awaits a first copy is now kept for the next list.
 In 8000939 the zone had passed a restored island, so the next began with the same records at a later serial, and its tail did not fit. The tail now names that serial too.
 In 9720064 the zone went back to its giver and left again, and the end of the first tail came late. The giver had been left out of the islands to ask, so that one which was switched off would hold up no zone that had changed while hidden. A wait with an alarm is better than a skip, so it is asked too.
+In 9730163 a question elsewhere cost the replica its hash chain again, since a tail names a head only where a stored stretch begins. Dropping the subscriber's own copy of that head had been a wrong guess, and it is back. A stretch now also begins at the first version.
+In 9430789 and 8100239 the taker had once been restored, and so added the zone at a later serial. That is another digest, so a new strand began and the giver held its tail back. The strand now goes on if the giver's serial gives the giver's digest.
 
-**Not mended.** In 9430789 the taker had once been restored, and so added the zone at a later serial. That is another digest, and so another strand, and the giver held its tail back. The taker would have to continue the strand when only the serial differs. It was found too late to try, and `MovedSerials` excuses it.
+**Not mended.** If such an island passes the zone on without adding it, the papers may have a later serial than the last that was published. `MovedSerials` excuses that, and it has no test of its own.
 The independent check also left three mild faults, which the known issues list: the wording of `adopt`, a first removal that is refused, and a hub that does not compare again.
 
 **Cost.** A subscriber keeps the replica's memory while the zone is awaited. A name that is new at the taker is denied, at the replica's true age, until the copy and its steps have come. Before, it could be fetched while the copy was on its way.

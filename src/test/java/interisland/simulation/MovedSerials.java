@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.node.gateway.Island;
 import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -41,7 +44,7 @@ final class MovedSerials {
   private final Set<Site> changers = new HashSet<>();
 
   private final Set<Site> opened = new HashSet<>();
-  private @Nullable Rr lastSoa;
+  private @Nullable Zone last;
   private boolean maySkip;
 
   MovedSerials(SideZones zones, Name apex) {
@@ -74,9 +77,8 @@ final class MovedSerials {
       if (island.suffixes().isClosed(apex)) {
         changers.add(site);
       }
-      // A known issue: after a restore a zone begins at a later serial, and no tail leads to that.
-      maySkip |= replaced && zones.hasRestored() && lastSoa != null && !lastSoa.equals(zone.soa());
-      lastSoa = zone.soa();
+      maySkip |= replaced && zones.hasRestored() && !followsLast(zone, deed(island));
+      last = zone;
       freeSince.remove(site);
       long sequence = zone.head().sequence();
       Stay stay = replaced ? null : stays.get(site);
@@ -101,6 +103,18 @@ final class MovedSerials {
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
           () -> "%s skipped from #%d to #%d of %s".formatted(site.name(), before, sequence, apex));
     }
+  }
+
+  /**
+   * Whether a zone begins as it last was. It may have a later serial only if its last island gave
+   * it straight here, which is a known issue.
+   */
+  private boolean followsLast(Zone zone, Deed deed) {
+    Ledger.Copy copy = new Ledger.Copy(zone, zone.head().digest());
+    if (last != null && last.info().origin().equals(deed.giver())) {
+      copy = copy.withSerial(Serials.of(requireNonNull(last.soa())));
+    }
+    return last == null || Arrays.equals(copy.digest(), last.head().digest());
   }
 
   private void forget(Site subscriber) {

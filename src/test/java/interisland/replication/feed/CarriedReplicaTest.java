@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
@@ -122,6 +121,26 @@ class CarriedReplicaTest extends AbsentSubscriber {
     assertThat(mars.alarms()).isEmpty();
   }
 
+  /** Titan is far behind, so Earth's tail has one stretch that spans the place of Mars. */
+  @Test
+  void aQuestionElsewhereDoesNotCostTheReplicaItsHashChain() {
+    startWithTitan();
+    reconnect();
+    sea.islands.get("titan").order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !from.equals("titan") && !to.equals("titan");
+    edit(earth, 3);
+    offer("luna");
+    sea.network.open = (from, to) -> List.of("earth", "luna").containsAll(List.of(from, to));
+    sea.couriers.holdUp("mars");
+    offer("earth");
+    edit(earth, 2);
+    offer("luna");
+    offer("earth");
+
+    assertMarsGetsEverySerial(earth);
+  }
+
   @Test
   void theHistoryOutlastsAZoneThatComesBackUnchanged() {
     assertMarsGetsEverySerial(moveInSight("titan luna earth titan"));
@@ -192,9 +211,8 @@ class CarriedReplicaTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(luna);
   }
 
-  /** An island that was ever restored adds the zone so, which begins another strand. */
+  /** An island that was ever restored adds the zone so. */
   @Test
-  @KnownBug("tail-before-a-leap")
   void theTailIsSentThoughTheNewIslandBeginsAtALaterSerial() {
     startAndCutMarsOff();
     edit(earth, 2);
@@ -212,7 +230,7 @@ class CarriedReplicaTest extends AbsentSubscriber {
 
     reconnect();
 
-    assertThat(serials).as("tail-before-a-leap").contains(3);
+    assertThat(serials).contains(3);
   }
 
   @Test

@@ -143,6 +143,14 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       followed.stream()
           .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
           .forEach(this::expectFollowers);
+      papers.apexes().stream()
+          .filter(apex -> apex.ceiling() != null && tenures.awaited().containsKey(apex.name()))
+          .forEach(
+              apex ->
+                  registry
+                      .own()
+                      .followers
+                      .noteGiversSerial(apex.name(), requireNonNull(apex.ceiling()).serial()));
       tenures.endWaitForPapers(suffix);
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);

@@ -23,6 +23,7 @@ import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Head;
 import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -88,9 +89,10 @@ public record Partings(Context context, Registry registry) {
       Zone zone = own.held(id);
       if (zone != null && context.isHeldByDeed(zone) && !replaced.contains(apex)) {
         SortedMap<String, Long> holders = registry.holders(apex);
+        long first = own.followers.first(apex);
         Strand strand = Strand.leaving(own.followers.strand(apex), zone.head().digest());
         own.followers.set(apex, Cursor.NONE, holders.keySet(), strand);
-        keepTail(zone, strand, holders);
+        keepTail(zone, first, strand, holders);
         if (registry.tenures.taker(apex) != null) {
           new OwnSerials(context.replica(), context.ledger()).expectBack(apex, zone.head());
         }
@@ -128,7 +130,7 @@ public record Partings(Context context, Registry registry) {
         .toList();
   }
 
-  private void keepTail(Zone zone, Strand strand, SortedMap<String, Long> holders) {
+  private void keepTail(Zone zone, long first, Strand strand, SortedMap<String, Long> holders) {
     Tails.Tail old = registry.own().tails.all().get(zone.apex());
     if (old != null && (old.withdrawn() || !old.strand().goesOnIn(strand.began()))) {
       dropTail(zone.apex());
@@ -141,7 +143,7 @@ public record Partings(Context context, Registry registry) {
     if (!holders.isEmpty()) {
       long from = Math.clamp(Collections.min(holders.values()), oldest, last);
       noteBreak(zone.apex(), from);
-      new TailSteps(context).copy(zone, from);
+      new TailSteps(context).copy(zone, from, first);
       registry.own().tails.extend(zone.apex(), zone.head(), strand, holders.keySet(), taker);
     }
   }
@@ -170,11 +172,7 @@ public record Partings(Context context, Registry registry) {
           && own.followers.first(apex) == Cursor.NONE
           && !own.followers.of(apex).isEmpty()) {
         Zone zone = requireNonNull(context.zone(apex));
-        own.followers.set(
-            apex,
-            listing.sequence(),
-            own.followers.of(apex),
-            Strand.entering(own.followers.strand(apex), zone.head().digest()));
+        own.followers.set(apex, listing.sequence(), own.followers.of(apex), entering(zone));
         own.followers.noteFirstAt(
             apex,
             SerialGuard.isHeldBack(context.island(), zone)
@@ -200,6 +198,20 @@ public record Partings(Context context, Registry registry) {
         .forEach(
             apex -> told.strands().put(apex, requireNonNull(own.followers.strand(apex)).began()));
     own.heartbeat.noteResumptions(told);
+  }
+
+  /** The strand of a zone that is listed. It goes on if only the serial has changed in a move. */
+  private Strand entering(Zone zone) {
+    Strand before = registry.own().followers.strand(zone.apex());
+    Integer serial = registry.own().followers.giversSerial(zone.apex());
+    byte[] digest = zone.head().digest();
+    if (before != null && serial != null) {
+      byte[] given = new Ledger.Copy(zone, digest).withSerial(serial).digest();
+      if (Control.Version.checkOf(given) == before.reached()) {
+        return Strand.leaving(before, digest);
+      }
+    }
+    return Strand.entering(before, digest);
   }
 
   /** The ends of the tails, and the first versions, that other islands may know of. */

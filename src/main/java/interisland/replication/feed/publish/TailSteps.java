@@ -37,12 +37,16 @@ record TailSteps(Context context) {
       List<byte[]> scripts,
       TailPart.@Nullable Version before) {}
 
-  /** Copies a zone's history from a sequence on. */
-  void copy(Zone zone, long from) {
+  /** Copies a zone's history from a sequence on. A row begins at its followers' first version. */
+  void copy(Zone zone, long from, long first) {
     Ledger ledger = context.ledger();
     Name apex = zone.apex();
     for (long after = from; after < zone.head().sequence(); ) {
-      List<Step> steps = ledger.history(apex, after, FeedSender.SEGMENT_BYTES);
+      long end = after < first ? first : Long.MAX_VALUE;
+      List<Step> steps =
+          ledger.history(apex, after, FeedSender.SEGMENT_BYTES).stream()
+              .filter(step -> step.sequence() <= end)
+              .toList();
       long last = steps.getLast().sequence();
       int pieces = steps.getLast().pieces();
       var before =

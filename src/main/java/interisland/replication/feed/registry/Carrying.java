@@ -52,8 +52,8 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     var _ = feed.forks.endDraining(apex);
     feed.forks.removeApex(apex);
     Carried carried = feed.forks.carried(apex);
-    if (carried == null || carried.sequence() != zone.head().sequence()) {
-      feed.forks.carry(apex, new Carried(feed.origin, zone.head().sequence()));
+    if (carried == null || carried.head().sequence() != zone.head().sequence()) {
+      feed.forks.carry(apex, new Carried(feed.origin, zone.head()));
     }
     replicas.withdraw(feed, apex);
     return true;
@@ -98,7 +98,12 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       next.forks.carry(apex, carried);
     }
     Head head = zone.head();
-    if (!next.equals(feed) || epoch != head.epoch()) {
+    if (carried != null
+        && carried.maker().equals(next.origin)
+        && carried.head().sequence() == head.sequence()
+        && carried.head().epoch() == epoch) {
+      head = carried.head();
+    } else if (!next.equals(feed) || epoch != head.epoch()) {
       head = Ledger.Copy.firstHead(apex, epoch, head);
     }
     ZoneInfo info = zone.info();

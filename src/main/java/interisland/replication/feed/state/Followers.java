@@ -21,9 +21,14 @@ public final class Followers {
    * @param first the sequence at which the zone was listed, or {@link Cursor#NONE} while it is not
    * @param strand null if the zone has yet to be listed, and nothing is known of its past
    * @param firstAt see {@link #firstAt}. It is null in a row of 0.6, which gives the start of time
+   * @param giversSerial the zone's last serial at the island that gave it, until it is listed here
    */
   public record Waiting(
-      long first, SortedSet<String> islands, @Nullable Strand strand, @Nullable Long firstAt) {}
+      long first,
+      SortedSet<String> islands,
+      @Nullable Strand strand,
+      @Nullable Long firstAt,
+      @Nullable Integer giversSerial) {}
 
   private static final long NEVER = -1;
 
@@ -62,7 +67,18 @@ public final class Followers {
 
   public void noteFirstAt(Name apex, OptionalLong time) {
     row.followers.computeIfPresent(
-        apex, (_, old) -> new Waiting(old.first, old.islands, old.strand, time.orElse(NEVER)));
+        apex,
+        (_, old) -> new Waiting(old.first, old.islands, old.strand, time.orElse(NEVER), null));
+  }
+
+  public @Nullable Integer giversSerial(Name apex) {
+    Waiting waiting = row.followers.get(apex);
+    return waiting == null ? null : waiting.giversSerial();
+  }
+
+  public void noteGiversSerial(Name apex, int serial) {
+    row.followers.computeIfPresent(
+        apex, (_, old) -> new Waiting(old.first, old.islands, old.strand, old.firstAt, serial));
   }
 
   /** Keeps the zone's strand. */
@@ -75,7 +91,8 @@ public final class Followers {
       row.followers.remove(apex);
     } else {
       long firstAt = firstAt(apex).orElse(NEVER);
-      row.followers.put(apex, new Waiting(first, new TreeSet<>(islands), strand, firstAt));
+      row.followers.put(
+          apex, new Waiting(first, new TreeSet<>(islands), strand, firstAt, giversSerial(apex)));
     }
   }
 
