@@ -66,7 +66,8 @@ All unit tests passed at the first try, and yet 5 of the first 64 seeds with a `
 Of 1,200 fresh seeds, 8000064 met that stall too. In 8000763 a zone that its origin had listed again moved on before the copy came, and the deed alone dropped the replica. One that awaits a first copy is now kept for the next list.
 In 8000939 the zone had passed a restored island, so the next began with the same records at a later serial, and its tail did not fit. The tail now names that serial too.
 In 9720064 the zone went back to its giver and left again, and the end of the first tail came late. The giver had been left out of the islands to ask, so that one which was switched off would hold up no zone that had changed while hidden. A wait with an alarm is better than a skip, so it is asked too.
-In 9730163 a question elsewhere cost the replica its hash chain again, since a tail names a head only where a stored stretch begins. Dropping the subscriber's own copy of that head had been a wrong guess, and it is back. A stretch now also begins at the first version.
+In 9730163 a question elsewhere cost the replica its hash chain again, since a tail names a head only where a stored stretch begins. Dropping the subscriber's own copy of that head had been a wrong guess, and it is back. A stretch now also begins at the first version. A unit test for this passed without the mend too, and was deleted, so only the simulation guards it.
+In 8101139 a replica changed its origin while replies from the old one were staged, and they stayed. Passing it on now ends them.
 In 9430789 and 8100239 the taker had once been restored, and so added the zone at a later serial. That is another digest, so a new strand began and the giver held its tail back. The strand now goes on if the giver's serial gives the giver's digest.
 
 **Not mended.** If such an island passes the zone on without adding it, the papers may have a later serial than the last that was published. `MovedSerials` excuses that, and it has no test of its own.

@@ -121,26 +121,6 @@ class CarriedReplicaTest extends AbsentSubscriber {
     assertThat(mars.alarms()).isEmpty();
   }
 
-  /** Titan is far behind, so Earth's tail has one stretch that spans the place of Mars. */
-  @Test
-  void aQuestionElsewhereDoesNotCostTheReplicaItsHashChain() {
-    startWithTitan();
-    reconnect();
-    sea.islands.get("titan").order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
-    sea.run(70_000);
-    sea.network.open = (from, to) -> !from.equals("titan") && !to.equals("titan");
-    edit(earth, 3);
-    offer("luna");
-    sea.network.open = (from, to) -> List.of("earth", "luna").containsAll(List.of(from, to));
-    sea.couriers.holdUp("mars");
-    offer("earth");
-    edit(earth, 2);
-    offer("luna");
-    offer("earth");
-
-    assertMarsGetsEverySerial(earth);
-  }
-
   @Test
   void theHistoryOutlastsAZoneThatComesBackUnchanged() {
     assertMarsGetsEverySerial(moveInSight("titan luna earth titan"));

@@ -97,6 +97,9 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     if (carried != null) {
       next.forks.carry(apex, carried);
     }
+    if (!next.equals(feed)) {
+      registry.claims.reassignSoon(); // ends the replies that were under way from the last origin
+    }
     Head head = zone.head();
     if (carried != null
         && carried.maker().equals(next.origin)
