@@ -338,7 +338,13 @@ final class Inspector {
             "zones of it are missing or behind here, and nothing has come for them in three round"
                 + " trips. Check the alarms there and at "
                 + topology.upstream(feed.origin)
-                + ", and the link");
+                + ", and the link"
+                + feed.forks.draining().stream()
+                    .findFirst()
+                    .map(
+                        ". If that island is gone, `interisland refill %s` skips what only it has"
+                            ::formatted)
+                    .orElse(""));
   }
 
   /**

@@ -169,7 +169,9 @@ class CarriedReplicaTest extends AbsentSubscriber {
 
     sea.network.open = (from, to) -> !from.equals("earth") && !to.equals("earth");
     sea.run(900_000);
-    assertThat(mars.alarms()).anyMatch(alarm -> alarm.startsWith("feed-stalled earth"));
+    assertThat(mars.alarms())
+        .anyMatch(
+            alarm -> alarm.startsWith("feed-stalled earth") && alarm.contains("refill " + FARM));
 
     mars.order(new FeedCommand.Refill(APEX));
 
