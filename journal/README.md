@@ -213,6 +213,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [checking-timelines-ages-and-the-switch](checking-timelines-ages-and-the-switch.md) | a second look at rollbacks, ages and the upgrade, on labs |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
+| [checks-of-0.7](checks-of-0.7.md) | fresh seeds, scripts and changed checks after the mends of version 0.7 |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the worst day beside its limit, and what the gateways do meanwhile |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |

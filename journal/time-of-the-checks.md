@@ -50,3 +50,7 @@ By 0.6 the run took 1,110 s again. Its stages ran in turn: the launcher, the uni
 | The same, with the classes of over 40 s as jobs of their own, longest first, and the three longest dealt into parts | Chosen. |
 
 A class is dealt into parts by its methods' names. The first part takes whatever the others exclude, so a method that the pattern misses still runs. To check that no class was dropped, the reports were compared with the source files: only the two abstract classes were absent.
+
+With the tests of format 7, which make 5,297, the queue took 807 s at 0e360db7, with other work on four of the cores. That is 0.73 of the 1,110 s, and not the half that was aimed for. The two runs were on different machines, and are one each.
+The jobs' times add up to 9,100 s, or about 570 s for each of 16 pairs of cores before the wider jobs are counted. So the queue is now full, and what is left to gain is in the tests themselves. The longest are `UpgradeFrom05IT`, at 420 s, and `CatchUpTest`, at 360.
+The estimate of nine minutes had assumed that a process test is as quick on two cores of its own as on a share of 32. The queue has not been run on a machine of two cores.

@@ -87,3 +87,18 @@ The rate is at half of the echo's. The kernel's 80 points for the packets stay, 
 
 - The table was expected to show followers finishing after the leader. It cannot: a gateway that lags passes its lookups to a peer, so from outside all three are at one serial. A follower's own lag needs its metrics, and is not in this table.
 - The headline of 214,000 suggested that 300,000 would fail. It passed three times in three, with 0.13 to 0.29% late in the worst 10 s. These days ran at fixed rates, and not through the ladder that the headline came from.
+
+## Again on format 7
+
+Three days of 0e360db7 at 20,000 a second passed too, with no wrong answer, older serial or refusal, and all 16,831 tickets right. They ran on another guest, and not in turn with the days above.
+Its host withheld 16 to 49 s of CPU a day, against under 1 s, so the differences below do not show what the mends cost. That needs the two builds in turn. The mends do add a table read to fetched names and wildcards.
+
+| | 8884921d | 0e360db7 |
+|---|---|---|
+| Earth saves the edits, s | 31.6, 30.6, 30.8 | 34.3, 37.4, 33.3 |
+| Tharsis is current, s | 50.1, 50.0, 50.1 | 50.1, 50.3, 50.1 |
+| computing and sending in the drain, % of a core | 58, 58, 54 | 64, 70, 64 |
+| the slowest 1% of held names, ms | 5.6, 5.4, 5.5 | 6.5, 7.4, 6.0 |
+| the slowest 1% of misses, ms | 24, 24, 24 | 28, 38, 28 |
+| the killed gateway returns, s | 6.0, 6.0, 6.4 | 6.6, 9.1, 7.2 |
+| peak memory, MiB | 528, 520, 516 | 514, 524, 514 |

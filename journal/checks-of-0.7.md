@@ -1,0 +1,47 @@
+# Checks of version 0.7
+
+## How the mends were checked
+
+Each group of mends was read and tried on real processes by an independent check, and the late commits by one more reading. Most checks found a fault that the mends had caused. The entries of each design have them.
+The worst was a mend of a mend. After a stall, `update FILE` opened its file again by path, so a file that had been replaced lost transactions in silence. It came in a5b42dc5 and went in 0e360db7.
+
+## Fresh seeds
+
+The simulation used to leave the moving zone out of its check of skipped serials. It now judges that zone, and most of what the seeds found was there.
+
+| commit | seeds | failed | of what kind |
+|---|---|---|---|
+| d3ed37b6 | 1,200 from 8000000 | 11 | three skips in moves, an older serial after a restore, two stalled moves, three lasting `wrong-clock` alarms, one under a daily cap, one on a link slower than its plan |
+| 2c1e5080 | 2,000 from 8100000 | 4 | a skip in a move, a giver that could be removed too soon, a staged reply that outlived its zone, one on a link slower than its plan |
+| 35c3a8b9 | 1,500 from 8200000 | 3 | none lost data or answered wrongly |
+
+The skips, the older serial, the stalled moves, the alarms and the staged reply were mended. The last three seeds did not finish in time, and were not traced to the end.
+In 8200154 a ticket, and in 8200979 a replica, waited while a link was over 90% full. In 8200243 a replica stayed stale under a daily cap.
+Several other seeds have failed under caps since these mends, and whether that is more often than in 0.6 has not been measured.
+
+The last row is 1,500 seeds, and each of the two before it found a loss in a move. So it does not show that none is left.
+
+## The scripts
+
+At 8f0ecb7b, on a machine at a load of 85, 536 of 544 scripts of mended bugs passed.
+
+| scripts | cause |
+|---|---|
+| three | a program was not installed. They pass with it |
+| two of a followed zone's move | an older race, which carried replicas ended. They pass at 35c3a8b9 |
+| `retry_storm`, `returning_gateway_chases_updates_for_ever` | they judge times, and the cores were busy |
+| `site_added_while_joins_are_awaited_ousts_another` | its set-up did not see a new site's name, before any restore. A longer wait was tried, and it failed so again on busy cores. The cause is not known |
+
+At 35c3a8b9 the 112 scripts about moves, hubs and this version's mends ran again. All passed but that last one.
+
+## Checks that became looser
+
+| check | how | why |
+|---|---|---|
+| `StoredLabIT`, for the data of 0.5 | accepts three to six requests, in place of three | messages that 0.5 wrote are not read, and are asked for again |
+| `ForkedZones` | does not judge a version that it never saw at the origin | it now compares a replica with its origin in later epochs |
+| `ZoneModel`, `SideZones` | accept a bounded leap, and supersede after a refused `zone add` | a returning zone and a new origin now leap |
+| `move_keeps_history_for_bystanders`; `--old-ship` of another script | lost their island at 0.5 | such an island is now a blackout |
+| `RealLinkTest`, in an expected failure | sends 30 messages, in place of 36 | at 36 it sat on its limit, and passed by chance |
+| `MovedSerials`, which is new | excuses some skips after a restore | a known issue |
+| `CarriedReplicaTest`, which is new | one case expects an alarm and `refill`, where it first expected no order | a subscriber with a gap now waits for a giver that is off, and does not skip |
