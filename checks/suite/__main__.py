@@ -96,7 +96,7 @@ def main() -> None:
         shown = lines[-SHOWN_LINES:] if start is None else lines[start : start + SHOWN_LINES]
         print(f"== {job.name} failed. {pool.log(job)} has all its output.", *shown, sep="\n")
     print(f"== {len(jobs)} jobs in {time.monotonic() - began:.0f} s")
-    print("Java tests:", *(f"{counts[kind]} {kind}" for kind in ("passed", "skipped", "failed")))
+    print("Java:", ", ".join(f"{counts[kind]} {kind}" for kind in ("passed", "failed", "skipped")))
     if not all(job.passed for job in jobs):
         sys.exit(f"interisland: a check has failed: {', '.join(job.name for job in failed)}")
     print("All checks that ran have passed.")
