@@ -1,6 +1,6 @@
 # Two false alarms of the whole-system record
 
-A check of the ticket fixes ran [the record](../checks/known/record/README.md) and got two failures, neither of them kept:
+A check of the ticket fixes ran [the record](../checks/record/README.md) and got two failures, neither of them kept:
 
 - `restore --seed 7304 --rate 500`: two acknowledged updates of `gone.earth.` were "lost", 2.7 s after a restore ended and just after a leader's kill.
 - `orders --seed 7303 --rate 500`: two updates were "applied twice", each near a `load`.

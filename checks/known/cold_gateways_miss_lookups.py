@@ -4,17 +4,16 @@ Fault: Some lookups are refused, or over 1% of the local ones are late in the fi
 Right: None is refused, and at most 1% are late.
 Promises: B6, B15, A6.
 Cause: The code is not yet compiled. A gateway that falls behind has more to pass on than comes back (Passing.isFull).
-It runs record/run.py, so it needs root and seven cores. Run from the root of a checkout.
+It runs checks/record/run.py, so it needs root and seven cores. Run from the root of a checkout.
 Exits 1 while the fault is there, and 2 if the generator did not keep up."""
 import json
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 options = "timed --faults drain --rest 3,5 --seconds 70 --seed 81 --backlog 8000 --large 0 --settle 40".split()
 out = subprocess.run(
-    [sys.executable, Path(__file__).resolve().parent / "record/run.py", *options],
+    [sys.executable, "checks/record/run.py", *options],
     capture_output=True,
     text=True,
 ).stdout

@@ -2,11 +2,8 @@
 Right: it is refused, and the zone is unchanged. The xn-- form is taken.
 Run from the root of a checkout. Exits 1 if the fault is there."""
 
-import pathlib
-import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "known"))
-from clients_rig import *  # noqa: E402
+from clients_rig import *
 
 one()
 said = order("update --zone earth. --add 'münchen.earth. 300 IN A 10.0.0.1'")

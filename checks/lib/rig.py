@@ -12,7 +12,6 @@ import tempfile
 import time
 import traceback
 
-HERE = pathlib.Path(__file__).resolve().parent
 PRODUCT = pathlib.Path("bin/interisland").resolve()
 
 

@@ -3,7 +3,7 @@ primary confirms serial 1. The zone moves to Luna, which gives `primary add`, th
 Fault: Luna numbers the zone at serial 2, which Earth's lost life served with other records, and which is below 5.
 Right: The zone leaps past the lost life's serials, as it does for `primary remove` at Earth.
 Promises: A4, I9, B12. Cause: OwnSerials.handOver drops the floor (5da60b4c).
-With --control, the zone does not move. Run from a checkout's root with PYTHONPATH=checks/mended. Exits 1 while the fault is there."""
+With --control, the zone does not move. Exits 1 while the fault is there."""
 from known_rig import *
 
 Z, P = "depot.earth.", "127.0.9.1"

@@ -2,7 +2,7 @@
 from a backup made before the move, and gives `primary add` again.
 Fault: Luna begins again at the deed's serial 1, below what its lost life served, until it has caught up.
 Right: It begins at the primary's serial 4. Promises: A4, B12. Cause: OwnSerials.isInheritedInThisEpoch compares two clocks (5da60b4c).
-With --control, the clocks agree. Run from a checkout's root with PYTHONPATH=checks/mended. Exits 1 while the fault is there."""
+With --control, the clocks agree. Exits 1 while the fault is there."""
 from known_rig import *
 import threading
 

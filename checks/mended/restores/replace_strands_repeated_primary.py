@@ -2,7 +2,7 @@
 Earth is restored with `--replace`. As the runbook says, the operator repeats `primary add` and resumes. The primary is up and unchanged.
 Fault: The zone misses under `primary-behind` until `rewind`, though the primary has the newest serial that any host saw. 0.5.0 follows it unaided.
 Right: The zone is followed and answers.
-Promises: A6, B15. 8704401b caused it, and took `--replace` out of checks/mended/restore_before_primary_add_lowers_serial.py.
+Promises: A6, B15. 8704401b caused it, and took `--replace` out of checks/mended/restores/restore_before_primary_add_lowers_serial.py.
 Cause: ReplacedSerials leaps 100 million past a serial that was the primary's.
 With --control, the folder is deleted first.
 Run from the root of a checkout, with BIND installed. Exits 1 while the fault is there."""

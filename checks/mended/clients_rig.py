@@ -1,1 +1,0 @@
-../known/clients_rig.py

@@ -1,1 +1,0 @@
-../known/core_rig.py

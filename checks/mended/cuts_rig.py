@@ -1,1 +1,0 @@
-../known/cuts_rig.py

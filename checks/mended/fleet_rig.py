@@ -1,1 +1,0 @@
-../known/fleet_rig.py

@@ -1,1 +1,0 @@
-../known/known_rig.py

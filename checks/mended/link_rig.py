@@ -1,1 +1,0 @@
-../known/link_rig.py

@@ -1,1 +1,0 @@
-../known/moves_rig.py

@@ -1,1 +1,0 @@
-../known/recovery_rig.py

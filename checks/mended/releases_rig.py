@@ -1,1 +1,0 @@
-../known/releases_rig.py

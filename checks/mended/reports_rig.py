@@ -1,1 +1,0 @@
-../known/reports_rig.py

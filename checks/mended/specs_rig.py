@@ -1,1 +1,0 @@
-../known/specs_rig.py

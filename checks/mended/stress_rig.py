@@ -1,1 +1,0 @@
-../known/stress_rig.py

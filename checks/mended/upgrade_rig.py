@@ -1,1 +1,0 @@
-../known/upgrade_rig.py
