@@ -24,4 +24,9 @@ public record Programs(
           format -> {
             throw new IllegalStateException("there is no program for format " + format);
           });
+
+  /** A format that no program of the package knows is left for the machine to refuse. */
+  public boolean isAnothers(int format) {
+    return format != own && format <= newest;
+  }
 }

@@ -21,6 +21,7 @@ record MessageRouter(
     Applier applier,
     Comparer comparer,
     CatchUp catchUp,
+    Refills refills,
     CheckpointSender sender,
     MemberChanges changes,
     FloorExchange floors,
@@ -41,12 +42,6 @@ record MessageRouter(
 
     /** The node has forgotten something. It leaves the log and the fence, to be refilled. */
     void outdated(String why);
-
-    /** Asks to be refilled, if the node waits for that, has consent and knows of a leader. */
-    void recover();
-
-    /** Copies a checkpoint that was asked for, or leaves that to a later program. */
-    void offered(PeerMessage.Offer offer);
 
     /** Only while it runs Raft. */
     FirstStart firstStart();
@@ -75,16 +70,16 @@ record MessageRouter(
           }
         }
         catchUp.greeted();
-        node.recover();
+        refills.recover();
       }
       case PeerMessage.MayRefill consent -> {
         peers.consented(from, consent);
-        node.recover();
+        refills.recover();
       }
       case PeerMessage.KnowsRefill word -> catchUp.known(from, word);
       case PeerMessage.CurrentVoters reply -> changes.confirmed(reply);
       case PeerMessage.Formats theirs -> formats.heard(from, theirs);
-      case PeerMessage.Offer offer -> node.offered(offer);
+      case PeerMessage.Offer offer -> refills.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
       case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));

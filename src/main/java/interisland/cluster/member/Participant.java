@@ -59,12 +59,9 @@ import org.slf4j.LoggerFactory;
  * RUNNING    -> STOPPED     the disk failed; tried again once it has room
  * RECOVERING -> RUNNING     a fresh checkpoint has replaced the folder
  * </pre>
- *
- * A fresh checkpoint follows an entry that was proposed after this node fell silent. A majority
- * committed that entry without it, so the checkpoint holds all that it may have acknowledged, and
- * no vote that it has forgotten can still elect a leader who lacks any of that.
  */
-final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRouter.Node {
+final class Participant
+    implements RaftDriver.Owner, Applier.Listener, MessageRouter.Node, Refills.Node {
   private static final int TICK_MS = 500;
 
   private static final int REGREET_MS = 125;
@@ -86,12 +83,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private final Environment environment;
   private final DataFolder data;
   private final Proposer proposer;
-  private final SideJournal sideJournal;
   private final Readers readers;
   private final SkipVotes votes;
   private final FloorExchange floors;
   private final Applier applier;
-  private final Provenance provenance;
   private final Dissent dissent = new Dissent(this::withhold);
   private final Comparer comparer;
   private final Scrubber scrubber;
@@ -108,6 +103,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private final CheckpointSender sender;
   private final MemberChanges changes;
   private final CatchUp catchUp;
+  private final Refills refills;
   private final StatusReporter standing;
   private final Alarms alarms;
 
@@ -117,9 +113,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   private volatile @Nullable Member leader;
   private volatile BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
 
-  private @Nullable LogStore log;
-  private @Nullable RaftDriver raft;
-  private @Nullable Restamper restamper;
+  private @Nullable Running running;
   private int term;
 
   private long ticks;
@@ -131,10 +125,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   private int rereadPause = RETRY_TICKS;
 
-  /** The peers' objections to a folder that was vouched for. Null once the node has a leader. */
-  private @Nullable Objections objections;
-
-  private @Nullable FirstStart firstStart;
   private boolean closed;
   private boolean checkpointFails;
 
@@ -168,7 +158,6 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     this.environment = environment;
     this.data = data;
     this.proposer = proposer;
-    this.sideJournal = sideJournal;
     this.readers = readers;
     this.votes = votes;
     random = new SplittableRandom(seed);
@@ -180,16 +169,10 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
     changes =
         new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
-    catchUp =
-        new CatchUp(
-            data,
-            environment,
-            peers,
-            this::report,
-            (copy, request) -> guarded(() -> install(copy, request)));
+    catchUp = new CatchUp(data, environment, peers, this::report, this::install);
     standing = new StatusReporter(self, environment, peers, checkpoints);
     alarms = environment.alarms();
-    provenance = new Provenance(data);
+    Provenance provenance = new Provenance(data);
     comparer =
         new Comparer(self, environment, peers, provenance, dissent, this::outvoted, this::reapply);
     this.applier = applier.apply(comparer, this);
@@ -201,6 +184,23 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
             environment, policy, peers, standing, checkpoints, this.applier.effects(), reclaimer);
     effects = new EffectExchange(self, peers, this.applier, checkpoints, catchUp, provenance);
     this.programs = programs;
+    refills =
+        new Refills(
+            this,
+            self,
+            environment,
+            random,
+            data,
+            peers,
+            standing,
+            proposer,
+            this.applier,
+            provenance,
+            checkpoints,
+            sideJournal,
+            catchUp,
+            effects,
+            programs);
     formats = new FormatSwitch(self, peers, alarms, programs);
     router =
         new MessageRouter(
@@ -212,6 +212,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
             this.applier,
             comparer,
             catchUp,
+            refills,
             sender,
             changes,
             floors,
@@ -224,7 +225,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   /** Any thread may call this and the next eight. */
-  Condition condition() {
+  @Override
+  public Condition condition() {
     return condition;
   }
 
@@ -316,8 +318,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   void passLeadTo(Member follower) {
     guarded(
         () -> {
-          if (raft != null) {
-            raft.stepAside(each -> each.equals(follower) && peers.hasReturned(each));
+          if (running != null) {
+            running.raft().stepAside(each -> each.equals(follower) && peers.hasReturned(each));
           }
         });
   }
@@ -326,9 +328,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   void keep(Showable showable, Operation.@Nullable Verdict vote) {
     guarded(
         () -> {
-          if (log != null) {
-            log.setShowable(showable);
-            log.sync();
+          if (running != null) {
+            running.log().setShowable(showable);
+            running.log().sync();
             if (vote != null) {
               forward(vote.encode());
             }
@@ -341,19 +343,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     // A replacement depends on the format, which a node learns from its state.
     boolean tooEarly = leaving != null && joining != null && applier.applied() == 0;
     changes.begin(
-        random.nextLong(), tooEarly ? List.of() : standing.voters(raft), leaving, joining, done);
+        random.nextLong(), tooEarly ? List.of() : standing.voters(raft()), leaving, joining, done);
   }
 
-  /** Pins the newest checkpoint; if fresh, one past an entry that is committed after this call. */
+  /** See {@link Refills#pin}. */
   CompletableFuture<PinnedCheckpoint> pin(boolean fresh) {
-    if (!fresh) {
-      return checkpoints.pinAtLeast(0);
-    }
-    return sideJournal
-        .gather()
-        .get()
-        .thenCompose(_ -> pinNew())
-        .whenCompleteAsync((_, _) -> {}, environment.raft());
+    return refills.pin(fresh);
   }
 
   void scrub() {
@@ -361,32 +356,26 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private CompletableFuture<PinnedCheckpoint> pinNew() {
-    return applier
-        .undisputedBarrier()
-        .whenCompleteAsync((_, _) -> {}, environment.raft())
-        .thenCompose(
-            position -> {
-              if (condition != Condition.RUNNING) {
-                throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log");
-              }
-              applier.requestCheckpoint(position);
-              return checkpoints.pinAtLeast(position);
-            });
+    return refills.pinNew();
   }
 
   @Override
   public @Nullable RaftDriver raft() {
-    return raft;
+    return running == null ? null : running.raft();
+  }
+
+  private @Nullable LogStore log() {
+    return running == null ? null : running.log();
   }
 
   @Override
   public FirstStart firstStart() {
-    return requireNonNull(firstStart);
+    return requireNonNull(running).firstStart();
   }
 
   @Override
   public long logBase() {
-    return requireNonNull(log).base();
+    return requireNonNull(running).log().base();
   }
 
   @Override
@@ -416,7 +405,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public boolean mayCountFor(Member peer) {
-    return objections == null || objections.allow(peer, environment.raft().nanos());
+    return requireNonNull(running).mayCountFor(peer);
   }
 
   @Override
@@ -426,7 +415,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void stepped() {
-    RaftDriver driver = requireNonNull(raft);
+    Running run = requireNonNull(running);
+    RaftDriver driver = run.raft();
     appliedByMajority = driver.appliedByMajority();
     applier.commit(driver.committed());
     floors.takeIfDue(driver);
@@ -437,9 +427,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       if (leader != null) {
         metLeader = true;
         LOG.info("{} leads in term {}", leader.name(), term);
-        objections = null;
-        LogStore accepted = log;
-        environment.raft().execute(() -> guarded(() -> endWaits(accepted)));
+        run.metLeader();
+        environment.raft().execute(() -> guarded(() -> endWaits(run)));
         environment.state().execute(proposer::resend);
         floors.ask(driver);
         applier.onReturn(Return::askAgain);
@@ -448,13 +437,9 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     }
   }
 
-  /** A folder that has had a leader is like any other. */
-  private void endWaits(@Nullable LogStore accepted) {
-    if (log != null && log.equals(accepted)) {
-      firstStart().end();
-      if (log.isVouched()) {
-        log.setVouched(false);
-      }
+  private void endWaits(Running accepted) {
+    if (accepted.equals(running)) {
+      accepted.endWaits();
     }
   }
 
@@ -540,8 +525,8 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         || (ticks >= leaveTick && standing.othersAreAMajority())) {
       leaveAstray("has a state that " + astray);
       report();
-    } else if (raft != null) {
-      raft.stepAside();
+    } else if (running != null) {
+      running.raft().stepAside();
     }
   }
 
@@ -555,7 +540,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void removed() {
-    guarded(this::startRaft);
+    guarded(() -> requireNonNull(running).restartRaft());
   }
 
   @Override
@@ -575,14 +560,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
 
   @Override
   public void failed(LogStore source, RuntimeException cause) {
-    if (source.equals(log)) {
+    if (source.equals(log())) {
       failed(cause);
     }
   }
 
   @Override
   public void checkpointed(Checkpoint sealed, long logBytes) {
-    if (log == null || sealed.position() <= checkpoints.position()) {
+    if (running == null || sealed.position() <= checkpoints.position()) {
       data.discard(sealed.folder(), environment.background());
       return;
     }
@@ -593,14 +578,14 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
           checkpoints.add(published, logBytes);
           NodeAlarm.CHECKPOINT_FAILED.clear(alarms, self);
           checkpointFails = false;
-          space.trimLog(log, raft);
+          space.trimLog(log(), raft());
         });
   }
 
   @Override
   public void wantsEffects(long after) {
-    if (raft != null) {
-      effects.ask(after, raft);
+    if (running != null) {
+      effects.ask(after, running.raft());
     }
   }
 
@@ -636,15 +621,12 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       stop(Condition.STOPPED);
       open();
     }
-    if (objections != null) {
-      objections.look(environment.raft().nanos());
-    }
-    if (raft != null) {
-      firstStart().tick();
-      floors.ask(raft);
+    if (running != null) {
+      running.tickWaits();
+      floors.ask(running.raft());
       if (applier.isReturning()) {
         // Until it has caught up it does none of a leader's work, such as running the link.
-        raft.stepAside(peers::hasReturned);
+        running.raft().stepAside(peers::hasReturned);
       }
     }
     catchUp.tick();
@@ -652,23 +634,23 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
       applier.onReturn(Return::tick);
     }
     space.limitEffects();
-    LogStore source = log;
+    LogStore source = log();
     if (source != null) {
       scrubber.tick(checkpoints.bytes(), damage -> failed(source, damage));
     }
     leaveIfAstray();
-    comparer.tick(standing.voters(raft));
+    comparer.tick(standing.voters(raft()));
     compareIfDue();
-    recover();
-    space.makeRoom(log, raft);
-    if (restamper != null) {
-      restamper.tick();
+    refills.recover();
+    space.makeRoom(log(), raft());
+    if (running != null) {
+      running.tickStamp();
     }
     sender.tick();
-    changes.tick(standing.voters(raft));
+    changes.tick(standing.voters(raft()));
     report();
-    if (raft != null) {
-      switchIfDue(raft);
+    if (running != null) {
+      switchIfDue(running.raft());
     }
   }
 
@@ -682,29 +664,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     formats.tick(driver.voters(), proposer.isCurrent(), fit);
     if (leads()) {
       formats.proposeIfReady(driver, applier.store());
-    } else if (isAnothers(checkpoints.format()) && formats.isOwnTurn(driver.voters())) {
+    } else if (programs.isAnothers(checkpoints.format()) && formats.isOwnTurn(driver.voters())) {
       handOver(checkpoints.format());
     }
   }
 
-  /** A format that no program of the package knows is left for the machine to refuse. */
-  private boolean isAnothers(int format) {
-    return format != programs.own() && format <= programs.newest();
-  }
-
   @Override
-  public void offered(PeerMessage.Offer offer) {
-    int format = Checkpoint.formatOf(offer.manifest());
-    if (condition == Condition.RECOVERING && format > programs.own() && isAnothers(format)) {
-      // A refill follows its island's rules. The mark keeps that program from handing back.
-      data.distrust();
-      handOver(format);
-    } else {
-      catchUp.offered(offer);
-    }
-  }
-
-  private void handOver(int format) {
+  public void handOver(int format) {
     LOG.info("the program of format {} takes over", format);
     close();
     programs.handOver().accept(format);
@@ -719,6 +685,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void compareIfDue() {
+    RaftDriver raft = raft();
     if (raft == null || !leads()) {
       return;
     }
@@ -743,18 +710,28 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
   }
 
   private void run(LogStore opened, Checkpoint checkpoint) {
-    log = opened;
-    if (isAnothers(checkpoint.format())) {
+    if (programs.isAnothers(checkpoint.format())) {
+      opened.close();
       handOver(checkpoint.format());
       return;
     }
+    try {
+      running = load(opened, checkpoint);
+    } catch (UncheckedIOException e) {
+      opened.close();
+      throw e;
+    }
+    running.start();
+  }
+
+  private Running load(LogStore opened, Checkpoint checkpoint) {
     checkpoints.reset(checkpoint);
     data.logTwin().keep(opened, self, checkpoint.manifest().mark(), checkpoints::position);
     votes.recall(opened.showable());
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
     opened.track(applier::applied);
-    restamper = new Restamper(opened, environment, peers, random, this::failed);
+    Restamper restamper = new Restamper(opened, environment, peers, random, this::failed);
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(checkpoints.position());
@@ -765,16 +742,13 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     rereadPause = RETRY_TICKS;
     NodeAlarm.DISK_FAILED.clear(alarms, self);
     NodeAlarm.UNTRUSTED_FOLDER.clear(alarms, self);
-    objections = opened.isVouched() ? new Objections(peers, opened.latestVoters()) : null;
-    firstStart = new FirstStart(self, environment, peers, opened);
-    startRaft();
-  }
-
-  private void startRaft() {
-    raft =
-        new RaftDriver(
-            self, requireNonNull(log), environment.raft(), clock, random.nextLong(), this);
-    raft.start();
+    return new Running(
+        self,
+        environment,
+        peers,
+        opened,
+        restamper,
+        () -> new RaftDriver(self, opened, environment.raft(), clock, random.nextLong(), this));
   }
 
   private void stop(Condition next) {
@@ -782,23 +756,18 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     rereadTick = Long.MAX_VALUE;
     leadsFrom = Long.MAX_VALUE;
     leader = null;
-    objections = null;
     NodeAlarm.FIRST_START.clear(alarms, self);
-    if (raft != null) {
-      raft.stop();
-      raft = null;
-    }
-    if (restamper != null) {
-      restamper.stop();
-      restamper = null;
+    Running ended = running;
+    running = null;
+    if (ended != null) {
+      ended.stop();
     }
     applier.unload();
     peers.detach();
     sender.endAll();
     checkpoints.failWaiters(new Refusal(Refusal.Reason.UNAVAILABLE, "this node has left the log"));
-    if (log != null) {
-      log.close();
-      log = null;
+    if (ended != null) {
+      ended.log().close();
     }
   }
 
@@ -821,36 +790,22 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
     alarm.raise(alarms, self, why);
   }
 
-  @Override
-  public void recover() {
-    Member source = condition == Condition.RECOVERING ? peers.claimedLeader() : null;
-    if (source != null && peers.mayRefill(standing.voters(raft))) {
-      catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
-    }
+  private void install(Checkpoint copy, PeerMessage.Fetch request) {
+    guarded(() -> refills.install(copy, request));
   }
 
-  private void install(Checkpoint copy, PeerMessage.Fetch request) {
-    if (request.fresh() && condition == Condition.RECOVERING) {
-      provenance.copying();
-      data.refill(copy, request.transfer(), self, peers::passOn);
-      damagedBefore = false;
-    } else if (!request.fresh()
-        && raft != null
-        && copy.position() > (proposer.isCurrent() ? raft.committed() : effects.reached())) {
-      provenance.copying();
-      data.publish(copy);
-    } else {
-      return;
-    }
-    LOG.info("installed the checkpoint at {}", copy.position());
+  @Override
+  public void reopen(long position, boolean refilled) {
+    LOG.info("installed the checkpoint at {}", position);
+    damagedBefore &= !refilled;
     stop(Condition.STOPPED);
     open();
     report();
   }
 
   private void hungUp(Member peer) {
-    if (raft != null) {
-      raft.suspect(peer);
+    if (running != null) {
+      running.raft().suspect(peer);
     }
   }
 
@@ -861,7 +816,7 @@ final class Participant implements RaftDriver.Owner, Applier.Listener, MessageRo
         astray != null,
         applier.isReturning(),
         comparer.doubt(),
-        raft,
+        raft(),
         term,
         leader,
         applier.applied(),
