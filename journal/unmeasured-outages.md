@@ -30,7 +30,7 @@ Four more ways to look fresh had to be closed.
 
 | way | mend |
 |---|---|
-| The gateway answers before the report that sets the mark is applied. | One that starts behind waits for the mark, or for a peer's right clock, or 5 s. |
+| The gateway answers before the report that sets the mark is applied. | One that starts behind waits for the mark, or for a peer's right clock. |
 | A heartbeat that waited at a relay through the outage is dated by a round trip from before it, and so lands after the moment. | Such a round trip shows no time later than the moment. |
 | The stored time is up to 10 s older than the last confirmation. | The island stores the latest date that a command gave, to a second, and moves its time past that. |
 | A second outage within a day sets the island's time back past the first, and confirmations then lie in the future. | The moment is that latest date, even if it is still to come. |
@@ -45,9 +45,20 @@ We also took the latest date for time that had truly passed, and raised the offs
 
 It reset a lone gateway's clock twice beside an origin at 0.6, with whole, partial, followed and own zones. The marks came and went as they should. It did not try an island of three.
 
-## What is left
+## Later: silence ends no doubt
 
-By reading, a gateway that starts behind answers after 5 s even if no peer has reported by then. It shows no marks until enough have.
+A gateway in doubt used to answer after 5 s whatever it had heard. Peers can keep the log while their state loops still load a checkpoint, so their reports can take far longer. With those loops stalled for 20 s, all nine mixes of clocks in `ClockTest.aGatewayShowsNothingOldAsFreshHoweverLateItsPeersReport` showed three-day-old data as fresh.
+We had listed that only for a reset clock. A *right* clock did the same, since after 5 s it gave way to the island's time, which had stood still.
+
+| option | verdict |
+|---|---|
+| a longer wait | It only moves the case. |
+| answer at once, with all marked stale | The marks are replicated, and a local one would need a second path through every answer. The gateway already passes its queries to a peer that is sure. |
+| **wait for a peer's clock that shows the island's time, or for the marks** | Chosen, for slow and fast clocks alike. Any running majority gives one or the other. |
+
+The gateway asks again every 5 s, in case an answer was lost or a slow clock was not on record yet. Two lesser holes closed with it: a mark from an earlier outage no longer counts, and nor does a report from before the gateway's own.
+
+## What is left
 
 A clock that is slow by less than the outage looks like a right one after a shorter outage. [The limits](../docs/reference/limits.md) have it.
 On a link that works one way only, the marks stay until the clocks are set right, since no round trip can date a heartbeat.

@@ -137,6 +137,31 @@ class ClockTest {
     assertThat(world.runUntil(() -> !lookUp(up.getFirst()).stale(), 600_000)).isTrue();
   }
 
+  /** The first gateway's peers keep the log, but are slow to apply it and so to report. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sss", "srr", "ss-", "sr-", "rrr", "rr-", "rs-", "rss", "srrs-"})
+  void aGatewayShowsNothingOldAsFreshHoweverLateItsPeersReport(String clocks) {
+    World world = new World(byRelay(clocks.length(), true), 1).start();
+    world.run(ALARM_MS);
+    world.space.cutOff("tharsis", true);
+    List<Machine> up = powerCut(world, clocks, 3 * World.DAY);
+    Machine early = up.getFirst();
+    List<Machine> late = up.subList(1, up.size());
+    late.forEach(Machine::stallState);
+    world.await(early.gateway().cluster().joined());
+
+    for (int step = 0; step < 3000; step++) {
+      if (step == 2000) {
+        late.forEach(Machine::resume);
+      }
+      world.run(10);
+      up.stream()
+          .filter(machine -> !machine.isPaused() && machine.serves())
+          .forEach(machine -> assertThat(lookUp(machine).stale()).isTrue());
+    }
+    assertThat(up).allMatch(Machine::serves);
+  }
+
   @Test
   void aHeartbeatThatWaitedOutSuchAnOutageMakesNothingFresh() {
     World world = new World(byRelay(1, true), 1).start();

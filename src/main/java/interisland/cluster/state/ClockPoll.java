@@ -15,7 +15,7 @@ final class ClockPoll {
   private final Set<String> contradicting = ConcurrentHashMap.newKeySet();
   private volatile boolean asked;
   private volatile boolean owesAnswer;
-  private volatile boolean heardRightClock;
+  private volatile boolean answered;
 
   private static boolean isAhead(AgreedTime.Reading reading, AgreedTime agreed) {
     return reading.offset() - agreed.offset() > reading.tolerance();
@@ -54,7 +54,7 @@ final class ClockPoll {
 
   /** Another gateway's report has been applied, and has left this agreed. */
   void applied(AgreedTime.Reading theirs, AgreedTime.Reading ours, AgreedTime agreed) {
-    heardRightClock |= !differs(theirs, agreed);
+    answered |= asked && !differs(theirs, agreed);
     if (isAhead(theirs, agreed)) {
       contradicting.remove(theirs.node());
       owesAnswer = !isAhead(ours, agreed);
@@ -68,9 +68,14 @@ final class ClockPoll {
     owesAnswer |= !differs(ours, agreed);
   }
 
-  /** Whether a peer has shown, since this gateway joined, that no outage went uncounted. */
-  boolean heardRightClock() {
-    return heardRightClock;
+  /** A report has marked all that the island held as stale. */
+  void outageMarked() {
+    answered = true;
+  }
+
+  /** Whether the island's time is safe to go by: a peer's clock shows it, or the marks are set. */
+  boolean isAnswered() {
+    return answered;
   }
 
   boolean isContradicted() {

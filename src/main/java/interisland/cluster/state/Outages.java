@@ -23,6 +23,7 @@ final class Outages {
   private long datedThrough;
 
   private volatile long unmeasured;
+  private boolean justMarked;
 
   Outages(IslandState state) {
     this.state = state;
@@ -31,6 +32,11 @@ final class Outages {
   /** See {@link Zones#unmeasuredOutage}. Any thread may call. */
   long unmeasured() {
     return unmeasured;
+  }
+
+  /** Whether the last report showed an outage. An older mark says nothing of a later one. */
+  boolean wasJustMarked() {
+    return justMarked;
   }
 
   /** A command is being applied that may date something with its time. */
@@ -48,6 +54,7 @@ final class Outages {
   AgreedTime review(AgreedTime agreed, boolean afterStart, List<String> voters, long toleranceMs) {
     long now = agreed.elapsed() + agreed.offset();
     long furthest = now + 2 * toleranceMs;
+    justMarked = false;
     if (agreed.isBorneOut(voters, toleranceMs)) {
       if (datedThrough > furthest) {
         setDatedThrough(now); // a clock that was ahead gave that date
@@ -55,6 +62,7 @@ final class Outages {
       setUnmeasured(0);
     } else if (afterStart && agreed.hidesOutages(voters, toleranceMs)) {
       setUnmeasured(Math.max(now, datedThrough));
+      justMarked = true;
     }
     // The last report may be older than the last command, and new dates must come after both.
     return unmeasured >= now && unmeasured <= furthest

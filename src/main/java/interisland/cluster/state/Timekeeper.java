@@ -64,7 +64,7 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
    */
   private static final int TOLERANCES_OF_REST = 10;
 
-  /** Time for a majority that starts together to report. */
+  /** Time for a majority that starts together to report. A gateway in doubt then asks again. */
   private static final long STARTING_MS = 5000;
 
   private record Own(String node, IslandClock clock) {}
@@ -109,8 +109,8 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
 
   /**
    * Runs a task once this node knows what time it is: at once, unless its clock differs from the
-   * island's. Then the peers must first have confirmed or contradicted it, or had time to. Call it
-   * after {@link #start}.
+   * island's. Then the peers must first have confirmed or contradicted it, however long that takes.
+   * Call it after {@link #start}.
    */
   public void whenSure(Runnable task) {
     if (isInDoubt()) {
@@ -152,11 +152,37 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
           .schedule(
               STARTING_MS,
               () -> {
-                node.clock.started();
-                mayHideOutage &= owesStart;
                 startedLongAgo = true;
+                askUntilSure(node);
                 state.loop().repeat(LOOK_MS, () -> judge(node));
               });
+    }
+  }
+
+  private void askUntilSure(Own node) {
+    settle(node);
+    if (isInDoubt()) {
+      owesStart = true;
+      state.loop().schedule(STARTING_MS, () -> askUntilSure(node));
+    }
+  }
+
+  /**
+   * Ends the doubt about this machine's clock if the reports allow. Silence never does. A clock
+   * that is ahead gives way to a minority only once the others have had time to confirm it.
+   */
+  private void settle(Own node) {
+    AgreedTime known = agreed;
+    boolean answered = !owesStart && poll.isAnswered();
+    mayHideOutage &=
+        owesStart
+            || (!answered
+                && known != null
+                && ClockPoll.isBehind(node.clock.read(node.node), known));
+    if (node.clock.isInDoubt()
+        ? poll.isOutvoted(voters()) || (startedLongAgo && answered)
+        : startedLongAgo) {
+      node.clock.started();
     }
   }
 
@@ -387,18 +413,13 @@ public final class Timekeeper implements StateModule<Timekeeper.ClockCommand> {
         poll.ownApplied();
       }
     }
-    if (mayHideOutage && outages.unmeasured() != 0) {
-      judge(node);
+    if (outages.wasJustMarked()) {
+      poll.outageMarked();
+      if (mayHideOutage) {
+        judge(node);
+      }
     }
-    mayHideOutage &=
-        owesStart
-            || !(startedLongAgo
-                || outages.unmeasured() != 0
-                || poll.heardRightClock()
-                || !ClockPoll.isBehind(node.clock.read(node.node), known));
-    if (node.clock.isInDoubt() && poll.isOutvoted(voters())) {
-      node.clock.started();
-    }
+    settle(node);
   }
 
   /** Elapsed time never goes back, so it begins only once a majority of the clocks are known. */
