@@ -52,3 +52,16 @@ A gateway that is behind passes lookups to a peer, whose answer does not say whe
 It cannot help a host that tries its search list first, as with `ndots:5`: nothing has failed yet. With a dead first server and `timeout:2 attempts:1`, glibc still gets the wildcard: one failure does not show that the host is slow. Tests: `SearchListsTest`.
 
 An independent check found that a search domain which is fetched on demand still gave the wildcard's address, from the second try on. A fetched name does not say whether a wildcard made it, so it is now withheld too. A fetched name of three labels or more therefore pays a hash and a read of the table for each label past the second. Marking such names on the link would spare that, but origins at 0.6 would send no mark.
+
+## Later still: count the tries
+
+A host with `attempts:1` and a dead first server fails once, and asks the longer name up to 50 s later. So does any host whose waits are over 7 s. The time that a failure has repeated says nothing of either.
+
+| option | verdict |
+|---|---|
+| remember every failure for a minute | `www.google.com.hk` would be lost for a minute to all hosts behind a cache, after one miss of `www.google.com`. Five slow tries would outlast even that. |
+| a minute only while a peer is dead | The host's first server need not be a gateway. |
+| leave out a retry that has the same ID and comes at once | It would spare a quick host its one failed lookup, but needs an entry for each type, and caches draw new IDs. |
+| **2 s, and then as many failures as the shorter name had, each within a minute of the last** | Chosen. A resolver tries each name of its list equally often, so this needs no guess at its timeout. A host that meant the longer name loses one lookup for each that failed, and never more than 15 tries. |
+
+It replaces the rule about repeats. Entries must now live for a minute, so a new one takes the oldest of four slots, where it used to overwrite whatever was in its one. The test of slow hosts now makes every try of both names, at waits of 1 to 50 s.

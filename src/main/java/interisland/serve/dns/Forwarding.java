@@ -77,7 +77,7 @@ final class Forwarding {
     int rcode = QueryProcessor.rcode(answer);
     if (rcode == Rcode.SERVFAIL) {
       searchLists.failed(query, Host.of(client));
-    } else if (rcode == Rcode.NOERROR && searchLists.followsFailure(query, Host.of(client))) {
+    } else if (rcode == Rcode.NOERROR && searchLists.withholds(query, Host.of(client))) {
       respondent.responder.failAsSearched(query);
       return respondent.take();
     }

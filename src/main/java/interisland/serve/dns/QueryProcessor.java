@@ -34,8 +34,7 @@ final class QueryProcessor {
 
   QueryProcessor(Uses used, SearchLists searchLists, Counters counters) {
     this.responder =
-        new Responder(
-            used, query -> asker != null && searchLists.followsFailure(query, asker.get()));
+        new Responder(used, query -> asker != null && searchLists.withholds(query, asker.get()));
     this.searchLists = searchLists;
     this.counters = counters;
   }

@@ -7,25 +7,29 @@ import java.util.function.LongSupplier;
 
 /**
  * Remembers which names have just failed for which hosts. A host's resolver next tries such a name
- * with its search domain appended, and a wildcard there would send it to another machine. The table
- * has a fixed size, and a new failure may replace an older one. Any thread may call.
+ * with its search domain appended, and a wildcard there would send it to another machine.
+ *
+ * <p>Most hosts do so at once. One whose first servers are dead waits before each try, but tries
+ * the longer name as often as it tried the shorter. So the longer name is withheld for two seconds,
+ * and after that until it has failed as often. The table has a fixed size, and a new entry replaces
+ * an old one. Any thread may call.
  */
 final class SearchLists {
   private static final int SLOTS = 1 << 16;
+
+  /** An entry may be in any of so many neighbouring slots. */
+  private static final int WAYS = 4;
+
   private static final int USUAL_MS = 2000;
 
-  /**
-   * A host whose first server is dead waits up to 5 s before each of up to five tries. It then
-   * takes as long over the longer name, so a failure counts for longer if it has been repeating.
-   */
-  private static final int LONGEST_WAIT_MS = 5000;
+  /** glibc waits at most 50 s for two dead servers before it asks the third. */
+  private static final int LONGEST_WAIT_MS = 60_000;
 
-  private static final int LONGEST_SPAN_MS = 4 * LONGEST_WAIT_MS;
+  /** glibc makes at most five tries, and a program may ask for three types. */
+  private static final int MOST_TRIES = 15;
 
-  /** An entry has 24 bits of its hash, 8 for how long the failure has repeated, and its time. */
-  private static final long TAG = -1L << 40;
-
-  private static final int SPAN_UNIT_MS = 100;
+  /** An entry has 28 bits of its hash, 4 for its count of tries, and the time of the last. */
+  private static final long TAG = -1L << 36;
 
   private final AtomicLongArray entries = new AtomicLongArray(SLOTS);
   private final LongSupplier nanos;
@@ -36,44 +40,105 @@ final class SearchLists {
 
   /** Notes that a host is being told SERVFAIL. */
   void failed(Query query, Host host) {
-    long hash = host.hash(query.hash());
-    int now = millis();
-    long last = entries.getOpaque(slot(hash));
-    long gap = ageOf(last, hash, now);
-    long span =
-        gap > LONGEST_WAIT_MS + USUAL_MS ? 0 : Math.min(spanOf(last) + gap, LONGEST_SPAN_MS);
-    entries.set(
-        slot(hash), (hash & TAG) | ((span / SPAN_UNIT_MS) << 32) | Integer.toUnsignedLong(now));
+    count(host.hash(query.hash()), millis(), LONGEST_WAIT_MS);
   }
 
-  /** Whether the name begins with one of two labels or more that has just failed for this host. */
+  /**
+   * Whether a search list may have made this name from one of two labels or more that has failed
+   * for this host.
+   */
   boolean followsFailure(Query query, Host host) {
+    return follows(query, host, false);
+  }
+
+  /** As {@link #followsFailure}, for a caller that then fails the query. That counts as a try. */
+  boolean withholds(Query query, Host host) {
+    return follows(query, host, true);
+  }
+
+  private boolean follows(Query query, Host host, boolean counts) {
     int now = millis();
     return query.anyLeadingName(
         name -> {
-          long hash = host.hash(name);
-          long entry = entries.get(slot(hash));
-          long span = spanOf(entry);
-          return ageOf(entry, hash, now) <= USUAL_MS + span + Math.min(span, LONGEST_WAIT_MS);
+          long shorter = host.hash(name);
+          long failure = find(shorter);
+          if (failure == 0) {
+            return false;
+          }
+          long pair = host.hash(shorter + query.hash());
+          long withheld = find(pair);
+          long since = age(failure, now);
+          long waited = Math.min(since, age(withheld, now));
+          int tries = age(withheld, now) <= since ? tries(withheld) : 0;
+          boolean follows =
+              since <= USUAL_MS || (tries < tries(failure) && waited <= LONGEST_WAIT_MS);
+          if (follows && counts) {
+            count(pair, now, since);
+          }
+          return follows;
         });
   }
 
-  private static long spanOf(long entry) {
-    return (entry >>> 32 & 0xff) * SPAN_UNIT_MS;
+  /** Adds a try, to those before it if the last of them is no older than this. */
+  private void count(long hash, int now, long withinMs) {
+    int slot;
+    long old;
+    int before;
+    do {
+      slot = slotFor(hash, now);
+      old = entries.get(slot);
+      before = isOf(old, hash) && age(old, now) <= withinMs ? tries(old) : 0;
+    } while (!entries.compareAndSet(slot, old, entry(hash, before + 1, now)));
+  }
+
+  /** The slot that has this hash, or else the one with the oldest entry. */
+  private int slotFor(long hash, int now) {
+    int oldest = firstSlot(hash);
+    for (int slot = oldest, end = slot + WAYS; slot < end; slot++) {
+      long entry = entries.get(slot);
+      if (isOf(entry, hash)) {
+        return slot;
+      }
+      if (age(entry, now) > age(entries.get(oldest), now)) {
+        oldest = slot;
+      }
+    }
+    return oldest;
+  }
+
+  /** The entry of this hash, or 0. */
+  private long find(long hash) {
+    for (int slot = firstSlot(hash), end = slot + WAYS; slot < end; slot++) {
+      long entry = entries.get(slot);
+      if (isOf(entry, hash)) {
+        return entry;
+      }
+    }
+    return 0;
+  }
+
+  private static long entry(long hash, int tries, int time) {
+    return (hash & TAG) | (long) Math.min(tries, MOST_TRIES) << 32 | Integer.toUnsignedLong(time);
+  }
+
+  private static boolean isOf(long entry, long hash) {
+    return entry != 0 && (entry & TAG) == (hash & TAG);
+  }
+
+  private static int tries(long entry) {
+    return (int) (entry >>> 32) & MOST_TRIES;
   }
 
   /** Another thread may have noted a time just after ours. */
-  private static long ageOf(long entry, long hash, int now) {
-    return entry != 0 && (entry & TAG) == (hash & TAG)
-        ? Math.abs((long) (now - (int) entry))
-        : Long.MAX_VALUE;
+  private static long age(long entry, int now) {
+    return entry == 0 ? Long.MAX_VALUE : Math.abs((long) (now - (int) entry));
   }
 
   private int millis() {
     return (int) (nanos.getAsLong() / 1_000_000);
   }
 
-  private static int slot(long hash) {
-    return (int) hash & (SLOTS - 1);
+  private static int firstSlot(long hash) {
+    return (int) hash & (SLOTS - WAYS);
   }
 }

@@ -65,26 +65,57 @@ class SearchListsTest {
     lists.failed(parsed("mail.luna."), HOST);
     lists.failed(parsed("shop."), HOST);
     millis += 2000;
-    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
-    assertThat(lists.followsFailure(parsed("mail.luna.earth."), new Host(0, 2))).isFalse();
-    assertThat(lists.followsFailure(parsed("mail.luna."), HOST)).isFalse();
-    assertThat(lists.followsFailure(parsed("shop.earth."), HOST)).isFalse();
+    assertThat(lists.withholds(parsed("mail.luna.earth."), HOST)).isTrue();
+    assertThat(lists.withholds(parsed("mail.luna.earth."), new Host(0, 2))).isFalse();
+    assertThat(lists.withholds(parsed("mail.luna."), HOST)).isFalse();
+    assertThat(lists.withholds(parsed("shop.earth."), HOST)).isFalse();
     millis++;
-    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
+    assertThat(lists.withholds(parsed("mail.luna.earth."), HOST)).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 2", "1, 3", "3, 4", "5, 5"})
-  void itCountsThroughEveryTryOfAHostThatWaitsForADeadServer(int timeoutS, int attempts) {
-    for (int i = 0; i < attempts; i++) {
-      millis += timeoutS * 1010L;
-      lists.failed(parsed("mail.luna."), HOST);
-      lists.failed(parsed("mail.luna."), HOST); // for its other type of address
+  @CsvSource({"5, 2", "1, 3", "3, 4", "5, 5", "2, 1", "5, 1", "50, 1", "10, 2", "50, 5"})
+  void itCountsThroughEveryTryOfAHostThatWaitsForDeadServers(int waitS, int attempts) {
+    for (int lookup = 0; lookup < 4; lookup++) {
+      for (int i = 0; i < attempts; i++) {
+        millis += waitS * 1010L;
+        lists.failed(parsed("mail.luna."), HOST);
+        lists.failed(parsed("mail.luna."), HOST); // for its other type of address
+      }
+      for (int i = 0; i < attempts; i++) {
+        millis += waitS * 1010L;
+        assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
+        assertThat(lists.withholds(parsed("mail.luna.earth."), HOST)).isTrue();
+        assertThat(lists.withholds(parsed("mail.luna.earth."), HOST)).isTrue();
+      }
     }
-    millis += 1010L * attempts * timeoutS;
-    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isTrue();
-    millis += 5000;
-    assertThat(lists.followsFailure(parsed("mail.luna.earth."), HOST)).isFalse();
+    millis += 60_001;
+    assertThat(lists.withholds(parsed("mail.luna.earth."), HOST)).isFalse();
+  }
+
+  @Test
+  void aHostThatMeantTheLongerNameGetsItOnceItHasTriedAsOften() {
+    lists.failed(parsed("mail.luna."), HOST);
+    lists.failed(parsed("mail.luna."), HOST);
+    millis += 2001;
+    for (String name : List.of("mail.luna.earth.", "mail.luna.apps.earth.")) {
+      assertThat(Stream.generate(() -> lists.withholds(parsed(name), HOST)).limit(4))
+          .containsExactly(true, true, false, false);
+    }
+  }
+
+  @Test
+  void aFailureOutlastsTheOtherMissesOfASlowHostsWait() {
+    for (int i = 0; i < 200; i++) {
+      lists.failed(parsed("mail" + i + ".luna."), HOST);
+    }
+    for (int i = 0; i < 2000; i++) {
+      millis += 5;
+      lists.failed(parsed("other" + i + ".luna."), HOST);
+    }
+    for (int i = 0; i < 200; i++) {
+      assertThat(lists.withholds(parsed("mail" + i + ".luna.earth."), HOST)).isTrue();
+    }
   }
 
   private static View withWildcard(SocketIsland island) {
