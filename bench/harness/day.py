@@ -3,7 +3,7 @@
 import time
 from argparse import Namespace
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness import costs, drain, network, tickets
@@ -54,8 +54,11 @@ def run(
     with (
         network.of(options, layout) as wires,
         Lab(options, workload, turn.preparing(layout), home, network=wires) as lab,
-        (timeline := Timeline(lab)).recording() if options.phases else nullcontext(),
+        ExitStack() as stack,
     ):
+        timeline = Timeline(lab)
+        if options.phases:
+            stack.enter_context(timeline.recording())
         note("posting the backlog at Earth")
         timeline.mark("posting")
         began = time.monotonic()

@@ -24,6 +24,13 @@ OTHER_RELEASES = """9793e0a 60910a2 c1116320 185f5fcb 8884921d
 HISTORY = """INTERISLAND_JAVA_OPTIONS=-XX:TieredStopAtLevel=1
     checks/history run --faults 8 --rate 500 --slow 10 --names 2000 --doctor --no-timed"""
 
+# The main job at a small size. The table names any fault but lateness, which is not judged here.
+SMALL_DAY = r"""export INTERISLAND_BENCH_CACHE=$PWD/target/checks/small-worst-day
+table=$(bench/versus interisland:500 --rounds 1 --scale 0.002 --link-rate 0)
+echo "$table"
+grep -qE '\| [01] of 1 \|' <<<"$table"
+"""
+
 # Maven would lint no class that an earlier build has left. Java reads its class path from the last
 # file, which does not exist yet when the jobs are made.
 COMPILE = f"""rm -rf target/classes target/test-classes
@@ -69,6 +76,7 @@ def plan(patterns: list[str], properties: list[str]) -> list[Job]:
             Job("lint-scripts", ["bin/lint"], 2, 6000),
             Job("benchmark-catches-faults", bench.split(), 4, 6000),
             Job("history-checker", ["env", *HISTORY.split()], 8, 5000, [launcher]),
+            Job("small-worst-day", shell(SMALL_DAY), 4, 100, [launcher]),
         ]
     return jobs
 
