@@ -13,7 +13,7 @@ A folder of 0.4, and one that could not be read at all, were passed over with a 
 | Note each `hide` outside the log too | That is a second, partial copy of the log. The twin is a whole one. |
 | Fail closed on any damage | 0.6 tried it, and took it back: one flipped bit on a lone gateway then cost a leap and all earlier backups. **It won now,** because a lone gateway's log has a twin, and a member of three is refilled. It takes two faults to get here. |
 | Leap by 1,000 million unasked | A jump to a date is twice that, and only the operator knows of one. |
-| Refuse a folder of 0.4 | The operator would move it away, and lose the `hide` as before. So it is taken, and the suffixes close. It needs no leap, since a backup of 0.4 leaps anyway. |
+| Refuse a folder of 0.4 | The operator would move it away, and lose the `hide` as before. So it was taken, and the suffixes closed, [until it could be read](#a-sound-folder-of-04-is-read-after-all). |
 
 `RoundFile` and its synced write at each roll call are gone.
 
@@ -22,7 +22,17 @@ So over a damaged folder each zone takes the furthest of three: the leap, its ce
 
 **Closing goes through the log.** For the same reason the founding cannot close the suffixes. The gateway tells its island, with the rest of the folder's recollection, and `resume` waits for that. A recollection that is itself damaged closes them too.
 
-**What is left.** The serials and moves of a folder of 0.4 are still not read, so a jump after the backup shows an older serial (`serials-of-a-folder-of-0.4`, in `UnreadFolderIT`). The last 0.4 has no command that replays its log for a successor, and reading that folder would take pinning it again. That was not tried.
+## A sound folder of 0.4 is read after all
+
+Closing the suffixes kept a `hide`, but a jump after the backup still showed an older serial: 1,000,000,000 and a little after 2,027,010,500. We had thought that reading such a folder took a new command in the last 0.4.
+
+| option | result |
+|---|---|
+| Treat it as damaged, and so ask for `--leap` | The usual leap is still below a date, and the operator has no way to learn of the jump. |
+| Refuse it until the island has been upgraded | Written first, and never run. It would have turned away every restore of an old backup over its own folder, which is the usual case. |
+| **Read it with the commands that the pinned programs have** | Chosen. The preview of the last 0.4's `salvage` applies the whole log, prints the serials, and leaves its checkpoint in `scratch/`. Wrapped as a backup of 0.4, that goes through the converter, and is then read as a folder of 0.5 is. |
+
+It costs a restore one more conversion. A folder of 0.4 that its own program cannot read is damaged, like any other.
 
 ## The replicas' serials
 

@@ -67,6 +67,15 @@ public enum Launcher {
     }
   }
 
+  /** The standard output of a command line, whether or not that succeeds. */
+  public byte[] output(String... arguments) throws IOException {
+    return new ProcessBuilder(command(arguments))
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .getInputStream()
+        .readAllBytes();
+  }
+
   private List<String> command(String... arguments) {
     Path launcher = Path.of(System.getProperty("interisland.home", "."), "bin/interisland");
     List<String> words = new ArrayList<>(List.of(launcher.toAbsolutePath().toString()));

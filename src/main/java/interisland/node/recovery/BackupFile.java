@@ -49,6 +49,10 @@ public final class BackupFile {
     public boolean isFromBeforeSwitch() {
       return format == OLD_FORMAT;
     }
+
+    Label beforeSwitch() {
+      return new Label(OLD_FORMAT, island, epoch, position, takenAt, files);
+    }
   }
 
   private interface Sink {

@@ -38,15 +38,15 @@ public final class ReplacedFolders {
         return;
       }
     }
-    if (LastRelease.owns(config.data())) {
+    boolean unswitched = LastRelease.owns(config.data());
+    if (unswitched && !backup.isFromBeforeSwitch()) {
       // A backup from after the switch is later than all that such a folder knew.
-      unread |= backup.isFromBeforeSwitch();
-      notes.accept("A folder of 0.4 is not read, so repeat every order since the backup");
       return;
     }
     notes.accept("Reading the serials in " + config.data());
     try {
-      Salvaged earlier = StoppedNode.replayEarlierFormat(config);
+      Salvaged earlier =
+          unswitched ? UnswitchedFolder.replay(config) : StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
         Salvaged held = node.salvage(earlier);
         folders.add(earlier == null ? held : recollected(node, held));

@@ -6,7 +6,6 @@ import static interisland.node.gateway.FormatFixture.status;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.node.convert.LastRelease;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
@@ -31,14 +30,12 @@ class StoredBackupIT {
       lab.command("upgrade", "--island=orbiter").ok();
 
       Path config = lab.lab().folder().resolve("tharsis-1/node.toml");
-      boolean unread = LastRelease.owns(folder.resolve("data"));
       Shell.interisland("restore", folder.resolve("backup"), config, "--replace").ok();
       lab.restart("tharsis-1");
       lab.resume("tharsis");
       ApiClient tharsis = stored.client("tharsis");
       String alarms = tharsis.get("/v1/status").body().path("alarms").toString();
-      assertThat(alarms.contains("suffix-closed")).as(alarms).isEqualTo(unread);
-      lab.command("publish", "--suffix", "tharsis.", "--island=tharsis").ok();
+      assertThat(alarms).doesNotContain("suffix-closed");
       assertThat(status(tharsis, "checkpoint.tharsis.")).isEqualTo("ok");
       assertThat(lookUp(tharsis, "tharsis.").path("serial").asLong()).isGreaterThan(LAST_SHOWN);
 

@@ -3,7 +3,6 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
@@ -139,30 +138,38 @@ class UnreadFolderIT {
   }
 
   @Test
-  void soDoesAFolderOf04() throws Exception {
+  void soDoesADamagedFolderOf04() throws Exception {
     try (Drill drill = unswitched("replaced-04")) {
+      Path config = drill.config(EARTH);
       Path backup = backUp(drill);
       drill.lab().command("hide", "earth.").ok();
       drill.kill(EARTH);
-
-      assertThat(Shell.interisland("restore", backup, drill.config(EARTH), "--replace").ok())
+      Folders.delete(drill.data(EARTH).resolve("checkpoints"));
+      assertThat(Shell.interisland("restore", backup, config, "--replace").err())
+          .contains("cannot be read", "cannot be trusted");
+      assertThat(Shell.interisland("restore", backup, config, "--replace", "--leap=1000").ok())
           .contains("publish --suffix");
       resumeClosed(drill);
     }
   }
 
   @Test
-  @KnownBug("serials-of-a-folder-of-0.4")
-  void aRestorePassesTheSerialsOfAFolderOf04() throws Exception {
+  void aSoundOnePassesOnItsSerialsAndWhatItHid() throws Exception {
     try (Drill drill = unswitched("replaced-04-jump")) {
       drill.lab().command("zone", "add", farm(drill, 1)).ok();
       Path backup = backUp(drill);
       drill.lab().command("zone", "load", farm(drill, DATE)).ok();
+      drill.lab().command("hide", "farm.earth.").ok();
       drill.kill(EARTH);
 
       Shell.interisland("restore", backup, drill.config(EARTH), "--replace").ok();
-      resumeClosed(drill);
-      assertThat(farmSerial(drill)).as("serials-of-a-folder-of-0.4").isGreaterThan(DATE);
+      drill.start(EARTH);
+      eventually(() -> drill.lab().command("resume", "--all", "--no-wait", "--island=earth").ok());
+      drill.await(EARTH, "barn.farm.earth.", "ok");
+      assertThat(farmSerial(drill)).isGreaterThan(DATE);
+      assertThat(drill.lab().command("status", "--json").json().findPath("hidden").toString())
+          .contains("farm.earth.");
+      assertThat(drill.alarms(EARTH)).doesNotContain("suffix-closed");
     }
   }
 
