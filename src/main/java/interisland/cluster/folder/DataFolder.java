@@ -6,6 +6,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
 import interisland.cluster.log.FirstWait;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
@@ -556,7 +557,12 @@ public final class DataFolder {
    */
   public Checkpoint begin(Checkpoint sealed) {
     FirstWait wait = Files.exists(announced()) ? FirstWait.FOR_ALL : FirstWait.NONE;
-    Checkpoint first = replace(sealed, FOUNDING_STAMP, null, fresh -> fresh.setFirstWait(wait));
+    Checkpoint first =
+        replace(
+            sealed,
+            Incarnation.first(sealed.position(), FOUNDING_STAMP),
+            null,
+            fresh -> fresh.setFirstWait(wait));
     twins.scrub(first);
     return first;
   }
@@ -567,20 +573,25 @@ public final class DataFolder {
    *
    * @param knowledge writes into the new log what must outlast the old one
    */
-  public void refill(Checkpoint sealed, long nonce, Member self, Consumer<LogStore> knowledge) {
-    var _ = replace(sealed, nonce, self, knowledge);
+  public void refill(
+      Checkpoint sealed, Incarnation name, Member self, Consumer<LogStore> knowledge) {
+    var _ = replace(sealed, name, self, knowledge);
   }
 
   private Checkpoint replace(
-      Checkpoint sealed, long nonce, @Nullable Member refilled, Consumer<LogStore> knowledge) {
+      Checkpoint sealed,
+      Incarnation name,
+      @Nullable Member refilled,
+      Consumer<LogStore> knowledge) {
     boolean refill = refilled != null;
     takeNextLog();
     Path draft = newScratch("next");
     Path first = moveInto(Replacement.within(draft, checkpoints), sealed);
     try (LogStore fresh = new LogStore(disk.open(Replacement.within(draft, log)))) {
-      fresh.begin(sealed.manifest().mark(), nonce);
+      fresh.begin(sealed.manifest().mark(), name);
       knowledge.accept(fresh);
-      fresh.setStamp(Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), nonce));
+      fresh.setStamp(
+          Stamp.create(disk, Replacement.within(draft, Stamp.folder(disk)), name.nonce()));
       fresh.sync();
     }
     Folders.create(Replacement.within(draft, logTwin.folder()));

@@ -6,7 +6,7 @@ import interisland.base.codec.ByteWriter;
 /**
  * A moment in the life of a data folder. Peers remember the latest, and so recognize an older copy.
  *
- * @param origin the position of the checkpoint that the folder began with
+ * @param origin how far the log was committed when the folder was named
  * @param count rises at each start, and as the log grows once a peer has heard the last value
  * @param nonce names the <em>run</em>: the folder's life from one start to the next
  */
@@ -17,7 +17,7 @@ public record Incarnation(long origin, long count, long nonce) {
   /** From this count on, a folder lists its runs. It counts lower until its first start. */
   static final long FIRST_LISTED = 1L << 32;
 
-  /** The name of a new folder, which begins with the checkpoint at a position. */
+  /** The name of a new folder. */
   public static Incarnation first(long position, long nonce) {
     return new Incarnation(position, 0, nonce);
   }

@@ -67,10 +67,10 @@ public final class LogStore implements AutoCloseable {
   }
 
   /** Makes a new log, which follows a checkpoint. */
-  public void begin(Mark checkpoint, long nonce) {
+  public void begin(Mark checkpoint, Incarnation name) {
     restartAt(checkpoint);
     setVote(new Vote(0, null));
-    setSelf(Incarnation.first(checkpoint.position(), nonce), false);
+    setSelf(name, false);
   }
 
   /** Reads the log, and drops it if the newest checkpoint has overtaken it. */

@@ -3,6 +3,7 @@ package interisland.cluster.member;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.Environment;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
@@ -25,7 +26,7 @@ final class CatchUp {
   private final Environment environment;
   private final Peers peers;
   private final Runnable greet;
-  private final BiConsumer<Checkpoint, PeerMessage.Fetch> installer;
+  private final BiConsumer<Checkpoint, @Nullable Incarnation> installer;
   private @Nullable CheckpointFetch fetch;
   private long retryNanos;
   private long nextShortcutNanos;
@@ -36,13 +37,13 @@ final class CatchUp {
    */
   private int patienceTicks = LEAST_PATIENCE_TICKS;
 
-  /** The installer is given each copy, and its request. It may move the copy's folder. */
+  /** The installer is given each copy, and a refill's name. It may move the copy's folder. */
   CatchUp(
       DataFolder data,
       Environment environment,
       Peers peers,
       Runnable greet,
-      BiConsumer<Checkpoint, PeerMessage.Fetch> installer) {
+      BiConsumer<Checkpoint, @Nullable Incarnation> installer) {
     this.data = data;
     this.environment = environment;
     this.peers = peers;
@@ -75,9 +76,9 @@ final class CatchUp {
             environment,
             peers,
             greet,
-            copy -> {
+            (copy, name) -> {
               patienceTicks = LEAST_PATIENCE_TICKS;
-              installer.accept(copy, request);
+              installer.accept(copy, name);
               end.run();
             },
             why -> {
@@ -102,12 +103,6 @@ final class CatchUp {
   void offered(PeerMessage.Offer offer) {
     if (fetch != null) {
       fetch.offered(offer);
-    }
-  }
-
-  void known(Member peer, PeerMessage.KnowsRefill word) {
-    if (fetch != null) {
-      fetch.known(peer, word);
     }
   }
 

@@ -8,6 +8,7 @@ import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Incarnation;
+import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
@@ -17,10 +18,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,8 @@ import org.slf4j.LoggerFactory;
  * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
  *
  * <p>A refill first has a majority of the voters learn the new folder's name. So every majority has
- * a node that refuses the member's earlier folders. One of those may have run since the checkpoint
- * was made, if this fetch stalled. So each of that majority also says how much the checkpoint must
- * hold.
+ * a node that refuses the member's earlier folders. Only then does it ask for a fresh checkpoint,
+ * which therefore holds all that those folders ever helped to save, however long any step stalls.
  */
 final class CheckpointFetch {
   static final int CHUNK_BYTES = 256 << 10;
@@ -52,19 +52,19 @@ final class CheckpointFetch {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetch.class);
 
   private final Member source;
-  private final PeerMessage.Fetch request;
   private final int patienceTicks;
   private final Path folder;
   private final Environment environment;
   private final Peers peers;
   private final Runnable greet;
-  private final Consumer<Checkpoint> copied;
+  private final BiConsumer<Checkpoint, @Nullable Incarnation> copied;
   private final Consumer<String> failed;
   private final Supplier<Checkpoint> own;
   private final Set<Manifest.File> shared = ConcurrentHashMap.newKeySet();
+  private PeerMessage.Fetch request;
+  private @Nullable Incarnation name;
   private @Nullable Manifest manifest;
   private boolean awaitsVoters;
-  private final Set<Member> cleared = new HashSet<>();
   private final Set<PeerMessage.Read> awaited = new LinkedHashSet<>();
   private int nextFile;
   private long nextOffset;
@@ -78,6 +78,7 @@ final class CheckpointFetch {
    *
    * @param patienceTicks how long a source that has lost the lead may take to make its offer
    * @param greet greets the peers at once
+   * @param copied is also given the name of a refill's new folder
    */
   CheckpointFetch(
       Member source,
@@ -88,7 +89,7 @@ final class CheckpointFetch {
       Environment environment,
       Peers peers,
       Runnable greet,
-      Consumer<Checkpoint> copied,
+      BiConsumer<Checkpoint, @Nullable Incarnation> copied,
       Consumer<String> failed) {
     this.greet = greet;
     this.copied = copied;
@@ -110,42 +111,31 @@ final class CheckpointFetch {
     manifest = offer.manifest();
     if (manifest.bytes() > environment.disk().freeBytes()) {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
-    } else if (request.fresh()) {
+    } else if (request.want() == PeerMessage.Want.BARRIER) {
       silentTicks = 0;
       awaitsVoters = true;
-      peers.beginRefill(manifest.cluster(), newFolder(manifest));
+      name = Incarnation.first(offer.reached(), request.transfer());
+      peers.beginRefill(manifest.cluster(), name);
       greet.run();
     } else {
       copy(manifest);
     }
   }
 
-  void known(Member peer, PeerMessage.KnowsRefill word) {
-    Manifest contents = manifest;
-    if (!awaitsVoters || contents == null || !word.folder().equals(newFolder(contents))) {
-      return;
-    }
-    if (word.vacancy().isCoveredBy(contents.mark())) {
-      cleared.add(peer);
-      greeted();
-    } else {
-      fail("an earlier folder of this member may have saved entries since it was made");
-    }
-  }
-
   /** A peer's greeting has come. */
   void greeted() {
-    Manifest contents = manifest;
-    if (awaitsVoters
-        && contents != null
-        && peers.majorityKnows(newFolder(contents), contents.mark().voters(), cleared)) {
+    if (awaitsVoters && failure == null && isNameKnown(requireNonNull(manifest).mark())) {
       awaitsVoters = false;
-      copy(contents);
+      manifest = null;
+      silentTicks = 0;
+      request = new PeerMessage.Fetch(request.transfer() + 1, PeerMessage.Want.FRESH);
+      peers.send(source, request);
     }
   }
 
-  private Incarnation newFolder(Manifest contents) {
-    return Incarnation.first(contents.mark().position(), request.transfer());
+  private boolean isNameKnown(Mark offered) {
+    return peers.majorityKnows(
+        requireNonNull(name), peers.newestVoters(offered.position(), offered.voters()));
   }
 
   private void copy(Manifest contents) {
@@ -238,7 +228,7 @@ final class CheckpointFetch {
     }
     if (awaited.isEmpty() && working == 0) {
       Checkpoint copy = new Checkpoint(folder, contents);
-      inBackground(() -> copy.adopt(environment.disk()), () -> copied.accept(copy));
+      inBackground(() -> copy.adopt(environment.disk()), () -> copied.accept(copy, name));
     }
   }
 

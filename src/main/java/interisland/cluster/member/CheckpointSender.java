@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves checkpoints to peers that fetch them, one each at a time. The raft loop owns it. */
@@ -29,6 +30,7 @@ final class CheckpointSender {
   private static final class Transfer {
     final long id;
     @Nullable PinnedCheckpoint pin;
+    long barrier;
     long usedNanos;
     int reading;
 
@@ -40,21 +42,25 @@ final class CheckpointSender {
   private final Environment environment;
   private final Peers peers;
   private final Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner;
+  private final Supplier<CompletableFuture<Long>> barrier;
   private final Runnable doubted;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
 
   /**
    * @param pinner pins a checkpoint, fresh or not, and ends on the raft loop
+   * @param barrier commits an entry, and gives its position
    * @param doubted told when a copy went wrong, which either node's disk may have caused
    */
   CheckpointSender(
       Environment environment,
       Peers peers,
       Function<Boolean, CompletableFuture<PinnedCheckpoint>> pinner,
+      Supplier<CompletableFuture<Long>> barrier,
       Runnable doubted) {
     this.environment = environment;
     this.peers = peers;
     this.pinner = pinner;
+    this.barrier = barrier;
     this.doubted = doubted;
   }
 
@@ -69,8 +75,7 @@ final class CheckpointSender {
     transfer.usedNanos = environment.raft().nanos();
     transfers.put(from, transfer);
     var _ =
-        pinner
-            .apply(fetch.fresh())
+        pin(fetch.want(), transfer)
             .whenComplete(
                 (pin, failure) -> {
                   if (failure != null) {
@@ -82,6 +87,20 @@ final class CheckpointSender {
                     pin.close();
                   }
                 });
+  }
+
+  private CompletableFuture<PinnedCheckpoint> pin(PeerMessage.Want want, Transfer transfer) {
+    if (want != PeerMessage.Want.BARRIER) {
+      return pinner.apply(want == PeerMessage.Want.FRESH);
+    }
+    return barrier
+        .get()
+        .whenCompleteAsync((_, _) -> {}, environment.raft())
+        .thenCompose(
+            position -> {
+              transfer.barrier = position;
+              return pinner.apply(false);
+            });
   }
 
   void read(Member from, PeerMessage.Read read) {
@@ -142,7 +161,12 @@ final class CheckpointSender {
 
   private void offer(Member to, Transfer transfer) {
     if (transfer.pin != null) {
-      peers.send(to, new PeerMessage.Offer(transfer.id, transfer.pin.manifest()));
+      peers.send(
+          to,
+          new PeerMessage.Offer(
+              transfer.id,
+              transfer.pin.manifest(),
+              Math.max(transfer.barrier, transfer.pin.position())));
     }
   }
 

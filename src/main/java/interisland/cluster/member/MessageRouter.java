@@ -72,11 +72,10 @@ record MessageRouter(
         catchUp.greeted();
         refills.recover();
       }
-      case PeerMessage.MayRefill consent -> {
-        peers.consented(from, consent);
+      case PeerMessage.MayRefill _ -> {
+        peers.consented(from);
         refills.recover();
       }
-      case PeerMessage.KnowsRefill word -> catchUp.known(from, word);
       case PeerMessage.CurrentVoters reply -> changes.confirmed(reply);
       case PeerMessage.Formats theirs -> formats.heard(from, theirs);
       case PeerMessage.Offer offer -> refills.offered(offer);
@@ -107,13 +106,13 @@ record MessageRouter(
 
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
-          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), PeerMessage.Want.NEWEST));
       case PeerMessage.WantFloor want -> floors.asked(from, want);
       case PeerMessage.GivenFloor floor -> floors.received(floor, driver);
       case PeerMessage.WantEffects want -> giveEffects(from, want);
       case PeerMessage.EffectFrames some -> effects.received(some);
       case PeerMessage.Shortcut shortcut when effects.wants(shortcut) ->
-          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), false));
+          catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), PeerMessage.Want.NEWEST));
       case PeerMessage.Fetch request when !node.isAstray() -> sender.fetch(from, request);
       case PeerMessage.Read read -> sender.read(from, read);
       case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);

@@ -21,6 +21,7 @@ import interisland.cluster.log.AddressBook;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
@@ -166,7 +167,9 @@ final class Participant
     floors =
         new FloorExchange(self, environment.raft(), peers, proposer, readers, random.nextLong());
     checkpoints = new CheckpointStore(data, environment);
-    sender = new CheckpointSender(environment, peers, this::pin, this::scrub);
+    sender =
+        new CheckpointSender(
+            environment, peers, this::pin, () -> applier().undisputedBarrier(), this::scrub);
     changes =
         new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
     catchUp = new CatchUp(data, environment, peers, this::report, this::install);
@@ -790,8 +793,8 @@ final class Participant
     alarm.raise(alarms, self, why);
   }
 
-  private void install(Checkpoint copy, PeerMessage.Fetch request) {
-    guarded(() -> refills.install(copy, request));
+  private void install(Checkpoint copy, @Nullable Incarnation name) {
+    guarded(() -> refills.install(copy, name));
   }
 
   @Override

@@ -10,6 +10,7 @@ import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Programs;
 import interisland.cluster.log.SideJournal;
@@ -88,7 +89,7 @@ record Refills(
   void recover() {
     Member source = node.condition() == Condition.RECOVERING ? peers.claimedLeader() : null;
     if (source != null && peers.mayRefill(standing.voters(node.raft()))) {
-      catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), true));
+      catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), PeerMessage.Want.BARRIER));
     }
   }
 
@@ -106,12 +107,13 @@ record Refills(
     }
   }
 
-  void install(Checkpoint copy, PeerMessage.Fetch request) {
+  /** Only a refill has a name for a new folder. */
+  void install(Checkpoint copy, @Nullable Incarnation name) {
     RaftDriver raft = node.raft();
-    if (request.fresh() && node.condition() == Condition.RECOVERING) {
+    if (name != null && node.condition() == Condition.RECOVERING) {
       provenance.copying();
-      data.refill(copy, request.transfer(), self, peers::passOn);
-    } else if (!request.fresh()
+      data.refill(copy, name, self, peers::passOn);
+    } else if (name == null
         && raft != null
         && copy.position() > (proposer.isCurrent() ? raft.committed() : effects.reached())) {
       provenance.copying();
@@ -119,6 +121,6 @@ record Refills(
     } else {
       return;
     }
-    node.reopen(copy.position(), request.fresh());
+    node.reopen(copy.position(), name != null);
   }
 }

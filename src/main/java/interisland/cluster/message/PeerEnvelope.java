@@ -41,6 +41,9 @@ public record PeerEnvelope(
   private static final List<Condition> CONDITIONS =
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
 
+  private static final List<PeerMessage.Want> WANTS =
+      List.of(PeerMessage.Want.NEWEST, PeerMessage.Want.FRESH, PeerMessage.Want.BARRIER);
+
   byte[] encode() {
     ByteWriter out = Members.write(new ByteWriter().u8(VERSION).u64(cluster), sender).text(address);
     incarnation.write(Members.write(out, receiver));
@@ -52,10 +55,7 @@ public record PeerEnvelope(
           case PeerMessage.Behind behind -> out.u8('B').varint(behind.base());
           case PeerMessage.Unheard _ -> out.u8('u');
           case PeerMessage.Note note -> out.u8('t').sized(note.bytes());
-          case PeerMessage.MayRefill may ->
-              may.vacancy() == null ? out.u8('y') : write(out.u8('y'), may.vacancy());
-          case PeerMessage.KnowsRefill knows ->
-              knows.folder().write(write(out.u8('y'), knows.vacancy()));
+          case PeerMessage.MayRefill _ -> out.u8('y');
           case PeerMessage.AskVoters ask -> out.u8('L').u64(ask.request()).u8(1);
           case PeerMessage.CurrentVoters reply ->
               Members.writeAll(out.u8('V').u64(reply.request()), reply.voters());
@@ -76,9 +76,13 @@ public record PeerEnvelope(
           case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
           case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
               floor.write(out.u8('v').u64(nonce).varint(read));
-          case PeerMessage.Fetch fetch -> out.u8('F').u64(fetch.transfer()).u8(bit(fetch.fresh()));
+          case PeerMessage.Fetch fetch ->
+              out.u8('F').u64(fetch.transfer()).u8(WANTS.indexOf(fetch.want()));
           case PeerMessage.Offer offer ->
-              out.u8('O').u64(offer.transfer()).sized(offer.manifest().encode());
+              out.u8('O')
+                  .u64(offer.transfer())
+                  .sized(offer.manifest().encode())
+                  .varint(offer.reached());
           case PeerMessage.Read read -> write(out.u8('D'), read);
           case PeerMessage.Chunk chunk -> write(out.u8('C'), chunk.of()).sized(chunk.bytes());
           case PeerMessage.Unsound unsound -> out.u8('U').u64(unsound.transfer());
@@ -122,7 +126,7 @@ public record PeerEnvelope(
       case 'B' -> new PeerMessage.Behind(in.varint());
       case 'u' -> new PeerMessage.Unheard();
       case 't' -> new PeerMessage.Note(in.sized());
-      case 'y' -> aboutRefill(in);
+      case 'y' -> new PeerMessage.MayRefill();
       case 'V' -> new PeerMessage.CurrentVoters(in.u64(), Members.readAll(in));
       case 'k' -> new PeerMessage.AskClock(in.u64());
       case 'K' -> new PeerMessage.ClockAgrees();
@@ -135,8 +139,8 @@ public record PeerEnvelope(
       case 'S' -> new PeerMessage.Shortcut(in.varint());
       case 'w' -> new PeerMessage.WantFloor(in.u64());
       case 'v' -> new PeerMessage.GivenFloor(in.u64(), in.varint(), Floor.read(in));
-      case 'F' -> new PeerMessage.Fetch(in.u64(), in.u8() != 0);
-      case 'O' -> new PeerMessage.Offer(in.u64(), Manifest.decode(in.sized()));
+      case 'F' -> new PeerMessage.Fetch(in.u64(), WANTS.get(in.count(WANTS.size() - 1)));
+      case 'O' -> offer(in.u64(), Manifest.decode(in.sized()), in);
       case 'D' -> read(in);
       case 'C' -> new PeerMessage.Chunk(read(in), in.sized());
       case 'U' -> new PeerMessage.Unsound(in.u64());
@@ -164,19 +168,9 @@ public record PeerEnvelope(
     };
   }
 
-  private static ByteWriter write(ByteWriter out, PeerMessage.Vacancy vacancy) {
-    return out.u32(vacancy.term()).varint(vacancy.position());
-  }
-
-  /** Version 0.6 takes each of these for a bare consent. */
-  private static PeerMessage aboutRefill(ByteReader in) {
-    if (in.remaining() == 0) {
-      return new PeerMessage.MayRefill(null);
-    }
-    PeerMessage.Vacancy vacancy = new PeerMessage.Vacancy(in.u32(), in.varint());
-    return in.remaining() == 0
-        ? new PeerMessage.MayRefill(vacancy)
-        : new PeerMessage.KnowsRefill(Incarnation.read(in), vacancy);
+  private static PeerMessage.Offer offer(long transfer, Manifest manifest, ByteReader in) {
+    return new PeerMessage.Offer(
+        transfer, manifest, in.remaining() > 0 ? in.varint() : manifest.mark().position());
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {

@@ -5,7 +5,6 @@ import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
-import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Operation;
 import interisland.cluster.log.ReplicatedLog;
@@ -56,27 +55,8 @@ public sealed interface PeerMessage {
   /** The leader hears a majority, but not the receiver. Sent with each heartbeat. */
   record Unheard() implements PeerMessage {}
 
-  /**
-   * The sender has durably agreed that the receiver is refilled at the address that it has now.
-   *
-   * @param vacancy null from version 0.6 or earlier
-   */
-  record MayRefill(@Nullable Vacancy vacancy) implements PeerMessage {}
-
-  /**
-   * The receiver has named the folder that its refill is to make, and the sender knows it as that.
-   */
-  record KnowsRefill(Incarnation folder, Vacancy vacancy) implements PeerMessage {}
-
-  /** Where a node's log ended once the last running folder of another member had fallen silent. */
-  record Vacancy(int term, long position) {
-    /** Whether a checkpoint has every committed entry up to there. */
-    public boolean isCoveredBy(Mark checkpoint) {
-      return term != checkpoint.term()
-          ? term < checkpoint.term()
-          : position <= checkpoint.position();
-    }
-  }
+  /** The sender has durably agreed that the receiver is refilled at the address that it has now. */
+  record MayRefill() implements PeerMessage {}
 
   /** The receiver has started again, and is ignored until it says that it has been through this. */
   record AskDescent(Incarnation from) implements PeerMessage {}
@@ -107,10 +87,20 @@ public sealed interface PeerMessage {
   /** The sender's floor once it had applied {@code read}, an entry that it proposed when asked. */
   record GivenFloor(long nonce, long read, Floor floor) implements PeerMessage {}
 
-  /** Asks for a checkpoint; if {@code fresh}, one past an entry committed after this request. */
-  record Fetch(long transfer, boolean fresh) implements PeerMessage {}
+  /** Asks for a checkpoint. */
+  record Fetch(long transfer, Want want) implements PeerMessage {}
 
-  record Offer(long transfer, Manifest manifest) implements PeerMessage {}
+  /** Which checkpoint is asked for. A <em>barrier</em> is an entry proposed after the request. */
+  enum Want {
+    NEWEST,
+    /** One past a barrier. */
+    FRESH,
+    /** The newest, and a barrier's position. Version 0.6 takes this for {@link #FRESH}. */
+    BARRIER
+  }
+
+  /** {@code reached} is the position of the checkpoint, or of the barrier if that is later. */
+  record Offer(long transfer, Manifest manifest, long reached) implements PeerMessage {}
 
   record Read(long transfer, int file, long offset) implements PeerMessage {}
 

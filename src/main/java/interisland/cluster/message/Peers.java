@@ -54,12 +54,6 @@ public final class Peers {
 
     /** When the peer last agreed to a refill of this node. */
     @Nullable Long consentNanos;
-
-    /** Whether that consent came from a version that sends no {@link PeerMessage.KnowsRefill}. */
-    boolean consentsBarely;
-
-    /** Null until it has greeted this node without a running folder, and whenever it has one. */
-    PeerMessage.@Nullable Vacancy vacancy;
   }
 
   private final Member self;
@@ -129,17 +123,11 @@ public final class Peers {
     return hello != null && hello.condition() != Condition.RECOVERING && knows(member, incarnation);
   }
 
-  /**
-   * Whether a majority of the voters, without this node, durably know it as this folder.
-   *
-   * @param cleared those whose {@link PeerMessage.KnowsRefill} found no fault with it
-   */
-  public boolean majorityKnows(Incarnation folder, List<Member> voters, Set<Member> cleared) {
+  /** Whether a majority of the voters, without this node, durably know it as this folder. */
+  public boolean majorityKnows(Incarnation folder, List<Member> voters) {
     return voters.stream()
             .filter(running()::containsKey)
             .filter(voter -> knows(voter, folder))
-            .filter(
-                voter -> cleared.contains(voter) || requireNonNull(known.get(voter)).consentsBarely)
             .count()
         > voters.size() / 2;
   }
@@ -293,9 +281,6 @@ public final class Peers {
         default -> null;
       };
     }
-    if (envelope.incarnation().count() > 0) {
-      peer.vacancy = null;
-    }
     if (message instanceof Hello hello) {
       peer.hello = hello;
       peer.hasFolder = hasFolder;
@@ -358,30 +343,16 @@ public final class Peers {
     return nanos != null && (environment.raft().nanos() - nanos) / 1_000_000 < REACHABLE_MS;
   }
 
-  /**
-   * Tells a peer which waits to be refilled that it may be; see {@link Seats}. Once it has named
-   * its new folder, tells it how much that must hold.
-   */
-  public void consentToRefill(Member member) {
-    if (log == null) {
-      return;
-    }
-    Peer peer = requireNonNull(known.get(member));
-    if (peer.vacancy == null) {
-      peer.vacancy = new PeerMessage.Vacancy(log.termAt(log.last()), log.last());
-    }
-    if (peer.hasFolder) {
-      send(member, new PeerMessage.KnowsRefill(folders.of(member), peer.vacancy));
-    } else {
-      seats.consent(member);
-      send(member, new PeerMessage.MayRefill(peer.vacancy));
+  /** Tells a peer which waits to be refilled that it may be; see {@link Seats}. */
+  public void consentToRefill(Member peer) {
+    if (log != null && !requireNonNull(known.get(peer)).hasFolder) {
+      seats.consent(peer);
+      send(peer, new PeerMessage.MayRefill());
     }
   }
 
-  public void consented(Member member, PeerMessage.MayRefill consent) {
-    Peer peer = requireNonNull(known.get(member));
-    peer.consentNanos = environment.raft().nanos();
-    peer.consentsBarely = consent.vacancy() == null;
+  public void consented(Member peer) {
+    requireNonNull(known.get(peer)).consentNanos = environment.raft().nanos();
   }
 
   /** Whether a majority of the voters, not counting this node, have just agreed to its refill. */

@@ -7,6 +7,7 @@ import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.store.Store;
 import interisland.cluster.log.FirstWait;
+import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
 import interisland.cluster.member.ChainMachine;
@@ -180,7 +181,7 @@ class ReplacementTest {
           new Checkpoint(data.newScratch("fetched").resolve("copy"), source.manifest());
       Folders.copy(source.folder(), copy.folder());
       try {
-        data.refill(copy, 1, node.member, _ -> {});
+        data.refill(copy, Incarnation.first(copy.position(), 1), node.member, _ -> {});
         done = true;
       } catch (Interruption _) {
         node.disk.crash(island.random);

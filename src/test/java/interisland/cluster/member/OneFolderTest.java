@@ -87,7 +87,6 @@ class OneFolderTest {
   }
 
   @Test
-  @KnownBug("stalled-refill-on-five")
   void soDoesOneOnFiveMembersIfNoneThatItAsksHeardThatFolder() {
     start(5);
     kill(c);
@@ -115,9 +114,12 @@ class OneFolderTest {
     }
     takeSeatBack.run();
     stalled.hosts().forEach(Scheduler.Host::resume);
-    assertThat(island.scheduler.runUntil(() -> Founding.holdsState(stalled.disk), 8000))
-        .as("stalled-refill-on-five")
-        .isFalse();
+    assertThat(island.scheduler.runUntil(() -> Founding.holdsState(stalled.disk), 8000)).isFalse();
+
+    island.network.heal();
+    leader.start();
+    island.await("the refill", stalled::serves, 30_000);
+    island.assertConverges();
   }
 
   /** Returns an empty machine in C's place, which is paused with the offer of a refill unread. */
