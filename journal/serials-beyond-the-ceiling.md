@@ -32,6 +32,8 @@ An island from before format 6 does not know when it was founded, so its first o
 | Number overrides from the clock alone | More than one change a second [outruns the clock](bugs/restore_lowers_override_serial.md). |
 | **A restore takes the greater of the ceiling and a first serial of today** | Chosen. The zone gets no room, so the next restore passes it too. |
 
+Overrides that outran the clock before format 6 still passed that first serial, and a backup without them cannot know it. A restored island of that age now begins them 100 million ahead of the clock, which is three years of two changes a second. Both kinds of backup then lead to the same line (`CeilingsTest.overridesPassThoseThatOutranTheClockBeforeFormat6`).
+
 ## A new origin
 
 A removed island hands over nothing. Its successor began at the file's serial, or one past its own replica's, and so counted through serials that the old origin may have given. A secondary that held one of them kept other records under it.
@@ -74,4 +76,3 @@ It restored from a void backup beside an island of 0.6, as origin and as subscri
 ## What is left
 
 - A new island that is formed with a removed island's zone files does not leap. Nor does an island that gets the suffix at second hand, for a zone that the giver never held, unless it saw the deed of the removal just before its own.
-- If overrides from before format 6 changed more than once a second, their serial is ahead of the clock. A backup without them cannot know that.

@@ -167,8 +167,29 @@ class CeilingsTest {
   }
 
   @Test
-  void overridesPassThoseThatALaterLifeBeganAtTheClocksTime() {
-    // An island from before format 6 does not know when it was founded.
+  void overridesPassThoseThatOutranTheClockBeforeFormat6() {
+    forgetFounding();
+    Path without = backUp();
+    for (int host = 0; host < 200; host++) {
+      Rr record = RecordText.parse("earth. 60 A 10.0.0." + host);
+      order(new PartialCommand.SetOverride(EARTH, List.of(record)));
+    }
+    // An earlier format kept no ceiling for them, so they get one above their present serial.
+    for (Machine machine : earth.machines()) {
+      Store store = machine.gateway().island().state().store();
+      store.delete(Keyspace.SERIALS.key(1).raw(Overrides.APEX.wire()).toBytes());
+    }
+    restore(backUp());
+    int shown = serial(Overrides.APEX);
+
+    restore(without);
+    order(new PartialCommand.SetOverride(EARTH, List.of(RecordText.parse("earth. 60 A 10.1.0.1"))));
+
+    assertThat(Serials.isNewer(serial(Overrides.APEX), shown)).isTrue();
+  }
+
+  /** An island from before format 6 does not know when it was founded. */
+  private void forgetFounding() {
     byte[] key = Keyspace.SERIALS.key(0).toBytes();
     order(new CeilingCommand.BackingUp());
     world.run(1000);
@@ -178,6 +199,11 @@ class CeilingsTest {
       assertThat(row.remove("foundedAt")).isNotNull();
       store.put(key, Cbor.encode(row));
     }
+  }
+
+  @Test
+  void overridesPassThoseThatALaterLifeBeganAtTheClocksTime() {
+    forgetFounding();
     var override =
         new PartialCommand.SetOverride(EARTH, List.of(RecordText.parse("earth. 60 A 10.0.0.1")));
     Path without = backUp();

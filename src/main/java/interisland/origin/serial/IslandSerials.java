@@ -106,9 +106,14 @@ final class IslandSerials {
    * The overrides' first serial. It is the time of the founding in seconds, which every backup
    * knows, and which passes those of an island that was formed again. It leaps as a new zone's
    * does.
+   *
+   * <p>An island from before format 6 goes by the clock. Its overrides may have outrun that in a
+   * life that is lost, with no ceiling, so a restored one begins well ahead.
    */
   int firstOverride(StateContext state) {
-    return (int) (Objects.requireNonNullElse(foundedAt, state.time()) / 1000 + unknown.floor());
+    long margin = foundedAt == null && unknown.floor() > 0 ? Line.ROOM : 0;
+    long time = Objects.requireNonNullElse(foundedAt, state.time());
+    return (int) (time / 1000 + unknown.floor() + margin);
   }
 
   /** The line of a zone that has been at this serial since the island was founded. */
