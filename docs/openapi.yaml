@@ -1144,7 +1144,7 @@ paths:
   /v1/admin/backup/alive:
     post:
       summary: Show that the backup with the new ceilings is under way
-      description: Optional. From the first call on, other backups wait, and take the ceilings back after 10 s without one. Send the round with your own download.
+      description: Optional. From the first call on, other backups wait, and take the ceilings back after 10 s without one.
       x-access: island-admin
       security: [{token: []}]
       parameters:
@@ -1197,7 +1197,7 @@ paths:
       x-access: island-admin
       security: [{token: []}]
       parameters:
-        - {name: Interisland-Round, in: header, schema: {type: integer}, description: "The round of your own `supersede`, if you have called `alive`."}
+        - {name: Interisland-Round, in: header, schema: {type: string}, description: "The round of your own `supersede`, or `any`. Without it, the call gets 409 while a `supersede` is unfinished."}
       responses:
         "200": {description: "If the header `Interisland-Round` is there, this backup has that round's new ceilings. Call `saving`, put the file in place, and call `superseded`.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}

@@ -35,6 +35,8 @@ The last row also covers programs that use the two routes of 0.6, and a reset th
 
 One log entry every 2 s during a superseding backup. The first backup after a kill takes 10 s longer. A program that downloads backups by HTTP learns from a header that it has a reset to finish.
 
+One that ignored the header got a file with the new ceilings, and went on trusting its earlier ones. So such a download is now refused, unless the call shows by that header that it will finish the reset. Finishing it at the gateway would void the earlier backups with nobody told. A file with the old ceilings would be older, in serials, than the one that the killed command may have saved. The cost is that `--supersede` by the command of 0.6 fails at a gateway of 0.7, since its download looks like any other.
+
 ## Checks
 
 `KilledSupersedeIT` has each row on a real gateway. It replaces the expected failure in `CeilingsTest`, whose commands were the same as those of a living `--supersede`, since the waiting is the route's work. The simulation's operator takes every other caller for silent, so it draws the race often.

@@ -37,6 +37,9 @@ public final class CeilingRoutes implements RouteGroup {
   /** Names the reset that a download is for, and in the reply the one that it must finish. */
   public static final String ROUND_HEADER = "Interisland-Round";
 
+  /** In that header: the caller will finish whichever reset the reply names. */
+  public static final String ANY_ROUND = "any";
+
   /** How long a caller that has shown life may be silent, before a backup abandons its reset. */
   public static final Duration SILENCE = Duration.ofSeconds(10);
 
@@ -72,7 +75,8 @@ public final class CeilingRoutes implements RouteGroup {
 
   /**
    * Pins a state that knows that it has a backup. If it has ceilings that await one, the reply's
-   * header says so.
+   * header says so. A caller that may overlook that is refused, since it would keep the earlier
+   * backups, which are then void.
    */
   PinnedCheckpoint pinForBackup(Call call, Supplier<PinnedCheckpoint> pin) {
     if (read(ceilings::mustHearOfBackup)) {
@@ -80,7 +84,14 @@ public final class CeilingRoutes implements RouteGroup {
     }
     while (true) {
       long last = read(ceilings::rounds).last();
-      Ceilings.Reset reset = awaitTurn(call.header(ROUND_HEADER));
+      String round = call.header(ROUND_HEADER);
+      Ceilings.Reset reset = awaitTurn(round);
+      if (reset != null && round == null) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "a `backup --supersede` is unfinished; finish it with `interisland backup`, or send the header `%s: %d`"
+                .formatted(ROUND_HEADER, reset.round()));
+      }
       PinnedCheckpoint pinned = pin.get();
       try {
         if (read(ceilings::rounds).last() == last) {

@@ -110,7 +110,7 @@ final class BackupCommand implements Callable<Integer> {
     try {
       Thread signs = own.keepAlive();
       try {
-        return download(island.withHeader(CeilingRoutes.ROUND_HEADER, "" + own.round()), draft);
+        return download(island, draft);
       } finally {
         signs.interrupt();
       }
@@ -129,7 +129,11 @@ final class BackupCommand implements Callable<Integer> {
   private BackupFile.Label download(ApiClient island, Path draft) throws IOException {
     long round = reset != null ? reset.round() : CeilingReset.last(island);
     output.note("Waiting for a checkpoint, and copying it");
-    URLConnection reply = island.beginDownload(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE);
+    URLConnection reply =
+        island
+            .withHeader(
+                CeilingRoutes.ROUND_HEADER, reset != null ? "" + round : CeilingRoutes.ANY_ROUND)
+            .beginDownload(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE);
     try (InputStream in = reply.getInputStream();
         FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
       in.transferTo(Channels.newOutputStream(out));

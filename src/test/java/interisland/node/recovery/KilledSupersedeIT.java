@@ -3,7 +3,6 @@ package interisland.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Shell;
@@ -45,20 +44,32 @@ class KilledSupersedeIT {
   }
 
   @Test
-  @KnownBug("plain-download-leaves-a-reset-open")
-  void aProgramThatOnlyDownloadsGetsABackupThatTheEarlierOnesPass() throws Exception {
+  void aProgramThatOnlyDownloadsIsRefusedUntilThatOneIsFinished() throws Exception {
     try (Drill drill = Drill.alone("downloaded-supersede", 1)) {
-      backUp(drill, "before");
       tell(drill, CeilingRoutes.SAVING, begin(drill));
-      try (var in =
-          drill.client("earth-1").download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
-        Files.copy(in, drill.file("after"));
-      }
 
+      assertThatThrownBy(() -> download(drill, "refused")).hasMessageContaining("unfinished");
+
+      assertThat(backUp(drill, "finishing")).contains("All earlier backups are void");
+      download(drill, "after");
       long shown = restore(drill, "after");
-      assertThat(restore(drill, "before"))
-          .as("plain-download-leaves-a-reset-open")
-          .isGreaterThan(shown);
+      assertThat(restore(drill, "finishing")).isGreaterThan(shown);
+    }
+  }
+
+  @Test
+  void soItIsAfterOneThatShowedNoLifeAsEarlierVersionsDo() throws Exception {
+    try (Drill drill = Drill.alone("lifeless-supersede", 1)) {
+      var _ = drill.client("earth-1").post(CeilingRoutes.SUPERSEDE, new byte[0]);
+
+      assertThatThrownBy(() -> download(drill, "refused")).hasMessageContaining("unfinished");
+    }
+  }
+
+  private static void download(Drill drill, String name) throws IOException {
+    try (var in =
+        drill.client("earth-1").download(RecoveryRoutes.BACKUP, RecoveryRoutes.PATIENCE)) {
+      Files.copy(in, drill.file(name));
     }
   }
 
