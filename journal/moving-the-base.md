@@ -38,9 +38,22 @@ A restore cuts the history, and two rules had relied on a base that never change
 - A script that writes the old base into a writable file again can add records, but no longer take back its own. Its bytes are those of Bob's copy. `copy_undoes_edit_that_was_taken_back` did so, and now edits its file in place. The older cases of `KeptUpdatesIT` load read-only files, and `MovedBaseIT` has the writable ones.
 - The command reads and writes the file once more.
 - A read-only file that is overwritten is still [a limit](../docs/reference/limits.md).
-- An island that is formed from an export has no last file. That export may add records, but deleting one takes a fresh export.
+- An island that is formed from an export has no last file. Its first load takes a fresh export. At first it could add records, but an unedited copy then brought back what the edit had deleted. Having `form` move the base was weighed: each gateway is formed from the same files, and the lab would write to its scenario's.
 
 ## What an independent check tried
 
 It took edits back, loaded stale copies, and used hard links, pipes, includes and a restore. A file that was mounted by itself could not be renamed over, so it lost its exception and never got a new base. It now keeps its base, like a read-only one.
-A stale copy over an included file still undoes a load, since only the outer file has a base. The limits say so.
+A stale copy over an included file still undid a load, since only the outer file had a base.
+
+## Included files
+
+That was first filed as a limit, but the command can mark those files too (`LoadedFiles`, `MovedBaseIT.norDoesOneThatOverwritesAnIncludedFile`).
+
+| option | verdict |
+|---|---|
+| Let no file with includes undo its own loads | It writes nothing, but an operator could not correct yesterday's address. |
+| Put the base's comment into each part | Zones often share a part, and would give each other their bases. A copy from before the first load would have no comment, and pass. |
+| Refuse a part that lacks the last load's comment | A script that writes the part anew could not even add a host. |
+| **Give each part a comment for each zone, and send the first load's base if one lacks it** | Chosen. The gateway's rules for copies then apply, unchanged. |
+
+The cost is that a part which is included later looks like a copy, and may need a fresh base. A read-only part gets no comment, like any read-only file.

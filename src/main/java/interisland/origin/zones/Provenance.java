@@ -45,9 +45,14 @@ public record Provenance(
     }
   }
 
-  /** Whether the file that was loaded last may have had this base, then or before it moved on. */
+  /**
+   * Whether the file that was loaded last, or the export that began the zone, may have had this
+   * base, then or before it moved on.
+   */
   public boolean mayBeLastFile(Base base) {
-    return lastFile != null && (lastFile.file() != 0 || lastFile.mayBeSameExport(base));
+    return lastFile == null
+        ? firstSerial != null && lastUpdate != null
+        : lastFile.file() != 0 || lastFile.mayBeSameExport(base);
   }
 
   /** Whether the file that was loaded last had this base, and came from the same place. */

@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.Sha256;
 import interisland.dns.Name;
@@ -13,7 +12,7 @@ import interisland.tools.client.ApiClient;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
 import interisland.zone.file.Base;
-import interisland.zone.file.BaseComments;
+import interisland.zone.file.LoadedFiles;
 import interisland.zone.file.ZoneFiles;
 import interisland.zone.file.ZoneMarks;
 import interisland.zone.file.ZoneText;
@@ -67,9 +66,10 @@ final class ZoneCommands {
     private @Nullable Name origin;
 
     private boolean large;
-    private @Nullable BaseComments comments;
+    private boolean mayBeCopy;
+    private @Nullable LoadedFiles files;
 
-    /** The base that was sent, if it is to be replaced in the file. */
+    /** The base that the file names, if it is to be replaced. */
     private @Nullable Base moving;
 
     /** A mark came after the SOA, so the call was begun with the wrong parameters. */
@@ -80,19 +80,21 @@ final class ZoneCommands {
         throws IOException {
       var _ = target.authorized();
       large = Files.size(file) > LARGE_FILE_BYTES;
-      comments = BaseComments.of(file);
       JsonNode result = sendZone(call, query);
       if (moving != null && result.path("base").isString()) {
-        moveBase(Base.parse(result.path("base").asString()));
+        moveBase(
+            Name.of(result.path("zone").asString()),
+            moving,
+            Base.parse(result.path("base").asString()));
       }
       return result;
     }
 
     /** The zone has changed already, so a failure here does not fail the command. */
-    private void moveBase(Base next) {
+    private void moveBase(Name apex, Base named, Base next) {
       try {
-        if (!next.isSameVersion(moving)) {
-          requireNonNull(comments).moveTo(next);
+        if (!next.isSameVersion(named) || files().seen(apex, named).behind() != null) {
+          files().moveTo(apex, named, next);
           output.note("The base in %s is now %s.".formatted(file, next));
         }
       } catch (IOException | UncheckedIOException failure) {
@@ -100,6 +102,12 @@ final class ZoneCommands {
             "%s keeps its old base: %s. If it still has the edits that were just sent, change its comment to `%s%s`"
                 .formatted(file, failure.getMessage(), Base.MARK, next));
       }
+    }
+
+    /** A large file is looked through only if it has a base. */
+    private LoadedFiles files() {
+      files = files == null ? LoadedFiles.of(file) : files;
+      return files;
     }
 
     private JsonNode sendZone(String call, Function<ZoneMarks, List<@Nullable Object>> query)
@@ -111,6 +119,7 @@ final class ZoneCommands {
           step("sending it again, as a comment after its SOA has a mark");
         }
       }
+      var _ = files();
       ZoneText text = ZoneFiles.readToSend(file, origin, this::warn);
       ZoneMarks marks = new ZoneMarks(text.hidden(), text.base());
       return sendRecords(
@@ -156,12 +165,13 @@ final class ZoneCommands {
         String call,
         Name apex,
         ZoneUpload.Source source,
-        @Nullable Base base,
+        @Nullable Base named,
         List<@Nullable Object> query)
         throws IOException {
       step("[1/2] sending " + file);
+      Base base = named == null ? null : seenByAll(apex, named);
       Base version = base == null ? null : new Base(base.serial(), base.chain());
-      moving = base != null && movesBase() && requireNonNull(comments).canMove() ? base : null;
+      moving = named != null && movesBase() && files().canMove() ? named : null;
       ApiClient client = target.authorized();
       if (base != null) {
         client =
@@ -184,6 +194,17 @@ final class ZoneCommands {
               .toArray());
     }
 
+    Base seenByAll(Name apex, Base named) throws IOException {
+      LoadedFiles.Seen seen = files().seen(apex, named);
+      if (seen.behind() != null) {
+        mayBeCopy = true;
+        warn(
+            "%s lacks the comment of the last load, so it counts as a copy from serial %s"
+                .formatted(seen.behind(), Integer.toUnsignedString(seen.base().serial())));
+      }
+      return seen.base();
+    }
+
     /** Stands for this machine, user and path. A pipe may give any file, so it has no name. */
     private String fileName() {
       try {
@@ -193,7 +214,7 @@ final class ZoneCommands {
                 Files.readAllLines(HOST_NAME, ISO_8859_1).toString(),
                 System.getProperty("user.name"),
                 file.toRealPath().toString());
-        return Files.isRegularFile(file)
+        return Files.isRegularFile(file) && !mayBeCopy
             ? HexFormat.of().formatHex(Sha256.of(place.getBytes(UTF_8)))
             : "";
       } catch (IOException _) {
@@ -285,6 +306,11 @@ final class ZoneCommands {
     @Override
     @Nullable Base base(ZoneMarks marks) {
       return base == null ? marks.base() : Base.parse(base);
+    }
+
+    @Override
+    Base seenByAll(Name apex, Base named) throws IOException {
+      return base == null ? super.seenByAll(apex, named) : named;
     }
 
     @Override

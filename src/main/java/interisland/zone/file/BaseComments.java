@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.store.Folders;
+import interisland.dns.Name;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,40 +21,70 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Writes a new base into a zone file that has been loaded. Copies of the file keep the old base, so
- * each shows which loads it has missed.
- */
-public final class BaseComments {
+/** The comments of one file that say which loads it has seen, and the means to rewrite them. */
+final class BaseComments {
   private final Path file;
   private final Map<String, Object> asFound;
+  private final List<Entries.Span> bases = new ArrayList<>();
+  private final List<Entries.Span> loads = new ArrayList<>();
+  private final List<Path> includes = new ArrayList<>();
 
-  private BaseComments(Path file) throws IOException {
-    this.file = file;
+  /** Reads a regular file, or the one that it links to. Call it before the zone is read. */
+  BaseComments(Path named) throws IOException {
+    file = named.toRealPath();
     asFound = state(file);
+    try (InputStream in = Files.newInputStream(file)) {
+      Entries entries = new Entries(in);
+      entries.onBase(bases::add);
+      entries.onLoad(loads::add);
+      while (entries.next()) {
+        if (entries.words().getFirst().equalsIgnoreCase("$INCLUDE")) {
+          includes.add(ZoneReader.included(entries.words(), named));
+        }
+      }
+    }
   }
 
-  /** Notes the state of a file, or of the one that it links to. Call it before reading the file. */
-  public static BaseComments of(Path file) throws IOException {
-    return new BaseComments(Files.isRegularFile(file) ? file.toRealPath() : file);
+  Path file() {
+    return file;
+  }
+
+  List<Path> includes() {
+    return includes;
+  }
+
+  boolean hasBase() {
+    return !bases.isEmpty();
+  }
+
+  /** The words after the {@link LoadedFiles#MARK} of this zone, or none. Zones may share a file. */
+  List<String> lastLoad(Name apex) {
+    return loadsOf(apex).findFirst().map(BaseComments::words).orElse(List.of());
+  }
+
+  private Stream<Entries.Span> loadsOf(Name apex) {
+    return loads.stream().filter(load -> words(load).getFirst().equalsIgnoreCase(apex.toString()));
+  }
+
+  private static List<String> words(Entries.Span span) {
+    return List.of(span.text().split("\\s+"));
   }
 
   private static Map<String, Object> state(Path file) throws IOException {
     return Files.readAttributes(file, "size,lastModifiedTime,fileKey");
   }
 
-  /**
-   * Whether the file itself has the comment, and may be written. Root leaves a read-only file alone
-   * too.
-   */
-  public boolean canMove() throws IOException {
-    return Files.isRegularFile(file)
-        && Files.isWritable(file)
+  /** Root leaves a read-only file alone too. */
+  boolean isWritable() throws IOException {
+    return Files.isWritable(file)
         && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OWNER_WRITE)
         && Files.isWritable(folder())
-        && !isMounted()
-        && !find(1).isEmpty();
+        && !isMounted();
   }
 
   /** A file that is mounted by itself, as into a container, cannot be replaced. */
@@ -65,24 +97,36 @@ public final class BaseComments {
     }
   }
 
-  /** Replaces the file in one step. Every other byte stays, and so does its mode. */
-  public void moveTo(Base base) throws IOException {
+  /**
+   * Replaces the file in one step. Every other byte stays, and so does its mode.
+   *
+   * @param load what is to follow the {@link LoadedFiles#MARK}, if the file needs one
+   */
+  void moveTo(Name apex, Base base, @Nullable String load) throws IOException {
+    SortedMap<Entries.Span, String> edits = new TreeMap<>(comparingLong(Entries.Span::start));
+    bases.forEach(old -> edits.put(old, base.toString()));
+    if (load != null) {
+      loadsOf(apex).forEach(old -> edits.put(old, load));
+    }
     Path draft = Files.createTempFile(folder(), ".interisland.", ".part");
     try {
       Files.copy(file, draft, COPY_ATTRIBUTES, REPLACE_EXISTING);
       try (FileChannel in = FileChannel.open(file);
           OutputStream out = Files.newOutputStream(draft)) {
         long from = 0;
-        for (Entries.Span old : find(Integer.MAX_VALUE)) {
-          copy(in, from, old.start(), out);
-          out.write(base.toString().getBytes(US_ASCII));
-          from = old.end();
+        for (var edit : edits.entrySet()) {
+          copy(in, from, edit.getKey().start(), out);
+          out.write(edit.getValue().getBytes(US_ASCII));
+          from = edit.getKey().end();
         }
         copy(in, from, in.size(), out);
+        if (load != null && lastLoad(apex).isEmpty()) {
+          out.write(("\n" + LoadedFiles.MARK + load + "\n").getBytes(US_ASCII));
+        }
       }
       Folders.sync(draft);
       if (!state(file).equals(asFound)) {
-        throw new IOException("it has changed meanwhile");
+        throw new IOException(file + " has changed meanwhile");
       }
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {
@@ -94,19 +138,6 @@ public final class BaseComments {
       throws IOException {
     for (long at = from; at < Math.min(to, in.size()); ) {
       at += in.transferTo(at, to - at, Channels.newChannel(out));
-    }
-  }
-
-  /** Where the comments have their bases. It stops reading once it has found this many. */
-  private List<Entries.Span> find(int enough) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      Entries entries = new Entries(in);
-      List<Entries.Span> spans = new ArrayList<>();
-      entries.onBase(spans::add);
-      while (spans.size() < enough && entries.next()) {
-        // The comments are noted on the way.
-      }
-      return spans;
     }
   }
 

@@ -30,13 +30,13 @@ final class Entries {
   /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
   private static final Pattern MARK =
       Pattern.compile(
-          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*)|copy\\s+(\\p{XDigit}{8}))",
+          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*)|copy\\s+(\\p{XDigit}{8})|loaded\\s+(\\S+\\s+\\S+\\s+since\\s+\\S+))",
           Pattern.CASE_INSENSITIVE);
 
-  private static final int MAX_MARK_BYTES = 200;
+  private static final int MAX_MARK_BYTES = 1200;
 
-  /** Byte offsets in the text. */
-  record Span(long start, long end) {}
+  /** What a comment says, and its byte offsets in the text. */
+  record Span(String text, long start, long end) {}
 
   private final @Nullable InputStream in;
   private final byte[] buffer;
@@ -53,6 +53,7 @@ final class Entries {
   private int copy;
   private long bufferStart;
   private Consumer<Span> baseListener = _ -> {};
+  private Consumer<Span> loadListener = _ -> {};
 
   Entries(InputStream in) throws IOException {
     this.in = in;
@@ -112,6 +113,11 @@ final class Entries {
     baseListener = listener;
   }
 
+  /** The same for what follows the {@link LoadedFiles#MARK}. */
+  void onLoad(Consumer<Span> listener) {
+    loadListener = listener;
+  }
+
   private void readComment() throws IOException {
     while (peek() == ';' || peek() == ' ' || peek() == '\t') {
       at++;
@@ -141,9 +147,13 @@ final class Entries {
       copy = HexFormat.fromHexDigits(mark.group(3));
       return;
     }
+    if (mark.group(4) != null) {
+      loadListener.accept(new Span(mark.group(4), start + mark.start(4), start + mark.end(4)));
+      return;
+    }
     try {
       Base base = Base.parse(mark.group(2));
-      baseListener.accept(new Span(start + mark.start(2), start + mark.end(2)));
+      baseListener.accept(new Span(mark.group(2), start + mark.start(2), start + mark.end(2)));
       if (!bases.contains(base) && bases.size() < 2) {
         bases.add(base);
       }

@@ -178,20 +178,26 @@ final class ZoneReader {
     if (includeDepth == MAX_INCLUDE_DEPTH) {
       throw new IOException("$INCLUDE nests over " + MAX_INCLUDE_DEPTH + " deep; is it a loop?");
     }
-    // A file name is written as a TXT string is.
-    Rr text = new Fields(0, Type.TXT, List.of(argument(words, 2))).toRecord(Name.root, 0, null);
+    Path file = included(words, from);
     Name outerOrigin = origin;
     Name outerOwner = owner;
     origin = words.size() > 2 ? newOrigin(words.get(2)) : origin;
     includeDepth++;
-    try {
-      include(from.resolveSibling(new String(text.data(), 1, text.data().length - 1, UTF_8)));
-    } catch (InvalidPathException e) {
-      throw new IOException(words.get(1) + " is not a file name", e);
-    }
+    include(file);
     includeDepth--;
     origin = outerOrigin == null ? origin : outerOrigin;
     owner = outerOwner;
+  }
+
+  /** The file that an $INCLUDE names. */
+  static Path included(List<String> words, Path from) throws IOException {
+    // A file name is written as a TXT string is.
+    Rr text = new Fields(0, Type.TXT, List.of(argument(words, 2))).toRecord(Name.root, 0, null);
+    try {
+      return from.resolveSibling(new String(text.data(), 1, text.data().length - 1, UTF_8));
+    } catch (InvalidPathException e) {
+      throw new IOException(words.get(1) + " is not a file name", e);
+    }
   }
 
   private void generate(List<String> words, String label, int line) throws IOException {

@@ -235,7 +235,8 @@ class KeptUpdatesIT {
     try (Drill drill = new Drill(RunningLab.up("formed-from-export", island))) {
       assertThat(drill.lab().command("zone", "load", save(drill, zone.formatted(100))).err())
           .contains("names no base");
-      drill.lab().command("zone", "load", save(drill, export + BARN + "\n")).ok();
+      String fresh = drill.lab().command("zone", "export", "earth.").ok();
+      drill.lab().command("zone", "load", save(drill, fresh + BARN + "\n")).ok();
       assertThat(drill.outcome("earth-1", "laptop.earth.")).isEqualTo("ok");
     }
   }

@@ -3,7 +3,6 @@ package interisland.node.recovery;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
 import interisland.zone.file.Base;
@@ -72,7 +71,6 @@ class MovedBaseIT {
   }
 
   @Test
-  @KnownBug("copy-after-forming-revives-a-record")
   void norDoesOneAfterAnIslandWasFormedFromTheEditedFile(@TempDir Path folder) throws Exception {
     String edited =
         Base.MARK
@@ -81,11 +79,59 @@ class MovedBaseIT {
     String island = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['%s']\n".formatted(file);
     try (Drill drill = new Drill(RunningLab.up("formed-from-edit", island))) {
       Path copy = Files.writeString(drill.file("copy"), edited + BARN);
-      var _ = drill.lab().command("zone", "load", edit(copy, 5, text -> text));
+      assertThat(drill.lab().command("zone", "load", edit(copy, 5, text -> text)).err())
+          .contains("may be a copy");
 
-      assertThat(drill.outcome("earth-1", "barn.earth."))
-          .as("copy-after-forming-revives-a-record")
-          .isEqualTo("nxdomain");
+      assertThat(drill.outcome("earth-1", "barn.earth.")).isEqualTo("nxdomain");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneThatOverwritesAnIncludedFile(boolean updated) throws Exception {
+    try (Drill drill = Drill.alone("included-" + updated, 1)) {
+      RunningLab lab = drill.lab();
+      if (updated) {
+        drill.add("earth-1", "laptop.earth.");
+      }
+      Path file = edit(export(drill), 10, text -> text + "$INCLUDE hosts\n");
+      Path hosts = Files.writeString(drill.file("hosts"), "");
+      int serial = 10;
+      for (String added : List.of(PUMP, BARN.strip())) {
+        String copy = Files.readString(hosts);
+        edit(hosts, 0, text -> text + added);
+        lab.command("zone", "load", edit(file, serial++, text -> text)).ok();
+        String loaded = Files.readString(hosts);
+
+        Files.writeString(hosts, copy);
+        assertThat(lab.command("zone", "load", edit(file, 99, text -> text)).err())
+            .contains("hosts lacks the comment", "may undo");
+        Files.writeString(hosts, loaded);
+      }
+
+      edit(hosts, 0, text -> text.replace(PUMP, ""));
+      assertThat(lab.command("zone", "load", file).ok()).contains("1 deleted");
+    }
+  }
+
+  @Test
+  void anExportThatIsIncludedHasItsBaseMovedAndAReadOnlyPartStaysAsItIs() throws Exception {
+    try (Drill drill = Drill.alone("included-export", 1)) {
+      RunningLab lab = drill.lab();
+      Path export = export(drill);
+      Path fixed = withMode(Files.writeString(drill.file("fixed"), BARN), "r--r--r--");
+      Path file =
+          Files.writeString(drill.file("outer"), "$INCLUDE %s\n$INCLUDE fixed\n".formatted(export));
+      edit(export, 10, text -> text + PUMP);
+      lab.command("zone", "load", file).ok();
+      String copy = Files.readString(export);
+      edit(export, 11, text -> text.replace(PUMP, ""));
+      lab.command("zone", "load", file).ok();
+
+      edit(export, 0, _ -> copy);
+      edit(export, 12, text -> text);
+      assertThat(lab.command("zone", "load", file).err()).contains("may undo");
+      assertThat(fixed).hasContent(BARN);
     }
   }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.store.Folders;
+import interisland.dns.Name;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,9 +43,9 @@ class BaseTest {
     assertThat(baseOf(layout.formatted(BASE, ZONE))).isEqualTo(BASE);
 
     Path file = Files.writeString(folder.resolve("zone"), layout.formatted(BASE, ZONE));
-    BaseComments comments = BaseComments.of(file);
+    LoadedFiles comments = LoadedFiles.of(file);
     assertThat(comments.canMove()).isTrue();
-    comments.moveTo(NEXT);
+    comments.moveTo(Name.of("earth."), BASE, NEXT);
     assertThat(file).content(UTF_8).isEqualTo(layout.formatted(NEXT, ZONE));
   }
 
@@ -54,7 +56,7 @@ class BaseTest {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
     Path link = Files.createSymbolicLink(folder.resolve("link"), file);
 
-    BaseComments.of(link).moveTo(NEXT);
+    LoadedFiles.of(link).moveTo(Name.of("earth."), BASE, NEXT);
 
     assertThat(link).isSymbolicLink();
     assertThat(file).hasContent(records + Base.MARK + NEXT);
@@ -65,22 +67,42 @@ class BaseTest {
   @Test
   void aFileThatChangesDuringItsLoadKeepsItsBase(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("zone"), Base.MARK + BASE + "\n" + ZONE);
-    BaseComments comments = BaseComments.of(file);
+    LoadedFiles comments = LoadedFiles.of(file);
     String other = Base.MARK + BASE + "\n" + ZONE + "a.earth. 60 TXT a\n";
     Files.writeString(file, other);
 
-    assertThatThrownBy(() -> comments.moveTo(NEXT)).hasMessageContaining("changed meanwhile");
+    assertThatThrownBy(() -> comments.moveTo(Name.of("earth."), BASE, NEXT))
+        .hasMessageContaining("changed meanwhile");
     assertThat(file).hasContent(other);
     assertThat(Folders.list(folder)).containsExactly(file);
   }
 
   @Test
-  void aReadOnlyOrIncludedBaseCannotMove(@TempDir Path folder) throws IOException {
+  void aReadOnlyBaseCannotMove(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("zone"), Base.MARK + BASE + "\n" + ZONE);
     Path outer = Files.writeString(folder.resolve("outer"), "$INCLUDE " + file + "\n");
-    assertThat(BaseComments.of(outer).canMove()).isFalse();
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
-    assertThat(BaseComments.of(file).canMove()).isFalse();
+    assertThat(LoadedFiles.of(outer).canMove()).isFalse();
+    assertThat(LoadedFiles.of(file).canMove()).isFalse();
+  }
+
+  @Test
+  void zonesThatShareAFileEachFindTheirOwnLastLoadInIt(@TempDir Path folder) throws IOException {
+    Path shared = Files.writeString(folder.resolve("shared"), "@ 60 TXT a");
+    List<Name> zones = List.of(Name.of("earth."), Name.of("luna."));
+    for (Name zone : zones) {
+      Path file = folder.resolve(zone + "zone");
+      Files.writeString(file, Base.MARK + BASE + "\n$INCLUDE shared\n");
+      LoadedFiles.of(file).moveTo(zone, BASE, NEXT);
+    }
+    for (Name zone : zones) {
+      assertThat(LoadedFiles.of(folder.resolve(zone + "zone")).seen(zone, NEXT).base())
+          .isEqualTo(NEXT);
+    }
+
+    Files.writeString(shared, "@ 60 TXT a");
+    assertThat(LoadedFiles.of(folder.resolve("luna.zone")).seen(zones.getLast(), NEXT))
+        .isEqualTo(new LoadedFiles.Seen(BASE, shared.toRealPath()));
   }
 
   @Test

@@ -1,0 +1,107 @@
+package interisland.zone.file;
+
+import interisland.dns.Name;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone file and those that it includes. A load writes its version into each, and copies keep the
+ * old one, so each shows which loads it has missed.
+ */
+public final class LoadedFiles {
+  /**
+   * How a comment begins in each file of a zone that has several. Then come the zone, the version
+   * that the last load made, "since", and the base that the files had before their first load.
+   */
+  static final String MARK = "; interisland: loaded ";
+
+  /**
+   * What to send.
+   *
+   * @param base the last version that every file has seen
+   * @param behind a file that has missed a load which the others have seen
+   */
+  public record Seen(Base base, @Nullable Path behind) {}
+
+  private final List<BaseComments> files = new ArrayList<>();
+
+  private LoadedFiles() {}
+
+  /** Notes the state of the files. Call it before the zone is read. */
+  public static LoadedFiles of(Path file) {
+    LoadedFiles found = new LoadedFiles();
+    try {
+      found.add(file);
+    } catch (IOException _) {
+      found.files.clear(); // the zone's reader names the fault, with its line
+    }
+    return found;
+  }
+
+  private void add(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return;
+    }
+    Path real = file.toRealPath();
+    if (files.stream().noneMatch(known -> known.file().equals(real))) {
+      BaseComments comments = new BaseComments(file);
+      files.add(comments);
+      for (Path included : comments.includes()) {
+        add(included);
+      }
+    }
+  }
+
+  /** Whether the files have a base, and each one that names it may be written. */
+  public boolean canMove() throws IOException {
+    for (BaseComments file : files) {
+      if (file.hasBase() && !file.isWritable()) {
+        return false;
+      }
+    }
+    return files.stream().anyMatch(BaseComments::hasBase);
+  }
+
+  /** A file without the last load's comment may be any copy, so it counts as the oldest. */
+  public Seen seen(Name apex, Base base) throws IOException {
+    Base since = since(apex, base);
+    if (!since.isSameVersion(base)) {
+      for (BaseComments file : files) {
+        List<String> load = file.lastLoad(apex);
+        if (load.isEmpty() ? file.isWritable() : !isOf(load, base)) {
+          return new Seen(since, file.file());
+        }
+      }
+    }
+    return new Seen(base, null);
+  }
+
+  /** The files begin anew once the base has been replaced by that of a fresh export. */
+  private Base since(Name apex, Base base) {
+    return files.stream()
+        .filter(BaseComments::hasBase)
+        .map(file -> file.lastLoad(apex))
+        .filter(load -> isOf(load, base))
+        .map(load -> Base.parse(load.getLast()))
+        .findFirst()
+        .orElse(base);
+  }
+
+  private static boolean isOf(List<String> load, Base base) {
+    return !load.isEmpty() && Base.parse(load.get(1)).isSameVersion(base);
+  }
+
+  /** Notes that the files, which named this base, have made the next version. */
+  public void moveTo(Name apex, Base base, Base next) throws IOException {
+    String load = files.size() == 1 ? null : apex + " " + next + " since " + since(apex, base);
+    for (BaseComments file : files) {
+      if (file.isWritable()) {
+        file.moveTo(apex, next, load);
+      }
+    }
+  }
+}
