@@ -33,7 +33,7 @@ class ArchitectureTest {
   /** What a simulation runs. */
   private static final String[] CORES =
       packages(
-          "base.codec base.health cluster.apply cluster.fence cluster.folder cluster.log cluster.member cluster.message cluster.raft cluster.state dns dns.access dtn.bundle dtn.directory dtn.link dtn.stream external.resolver external.xfr federation federation.plan federation.trust node.gateway node.relay origin.suffixes origin.transfer origin.update origin.zones replication.feed.. replication.partial.. ticket zone zone.delta zone.file zone.journal zone.lookup");
+          "base.codec base.health cluster.apply cluster.fence cluster.folder cluster.log cluster.member cluster.message cluster.raft cluster.state dns dns.access dtn.bundle dtn.directory dtn.link.. dtn.stream external.resolver external.xfr federation federation.plan federation.trust node.gateway node.relay origin.suffixes origin.transfer origin.update origin.zones replication.feed.. replication.partial.. ticket zone zone.delta zone.file zone.journal zone.lookup");
 
   /** The classes inside core packages that own a socket, a thread or a source of randomness. */
   private static final String ADAPTERS =

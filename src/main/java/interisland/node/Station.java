@@ -2,7 +2,7 @@ package interisland.node;
 
 import interisland.base.codec.MalformedException;
 import interisland.dtn.bundle.Bundle;
-import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.node.config.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;

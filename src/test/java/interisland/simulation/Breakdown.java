@@ -2,8 +2,8 @@ package interisland.simulation;
 
 import interisland.base.codec.ByteReader;
 import interisland.dtn.bundle.Bundle;
-import interisland.dtn.link.MulticastPacket;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.frame.MulticastPacket;
+import interisland.dtn.link.frame.Packet;
 import interisland.federation.Party;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -10,7 +10,7 @@ import interisland.KnownBug;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
-import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;

@@ -2,7 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.federation.plan.Plan;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.tools.emulator.LinkModel;

@@ -8,7 +8,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.federation.Deed;
 import interisland.federation.Excerpt;
 import interisland.federation.Federation;

@@ -2,8 +2,8 @@ package interisland.dtn.directory;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.dtn.link.LinkVersion;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.frame.LinkVersion;
+import interisland.dtn.link.frame.Packet;
 import interisland.federation.trust.Keyring;
 
 /**

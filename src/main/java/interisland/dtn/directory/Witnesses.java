@@ -1,6 +1,6 @@
 package interisland.dtn.directory;
 
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import java.util.ArrayDeque;

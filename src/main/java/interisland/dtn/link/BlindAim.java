@@ -1,5 +1,6 @@
 package interisland.dtn.link;
 
+import interisland.dtn.link.frame.Frame;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

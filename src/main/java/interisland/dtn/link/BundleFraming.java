@@ -8,6 +8,12 @@ import interisland.base.health.FadingAlarms;
 import interisland.dtn.bundle.Bundle;
 import interisland.dtn.bundle.Endpoint;
 import interisland.dtn.bundle.Reassembler;
+import interisland.dtn.link.coding.Copies;
+import interisland.dtn.link.frame.Frame;
+import interisland.dtn.link.frame.LinkVersion;
+import interisland.dtn.link.frame.Sizes;
+import interisland.dtn.link.routing.Topology;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.federation.trust.Keyring;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,22 +38,10 @@ final class BundleFraming {
   /** With its source, this tells a bundle from all others. */
   record Creation(long time, int sequence) {}
 
-  /** The size of the largest datagram, with its IPv4 and UDP headers. */
-  static final int MAX_PACKET_BYTES = 1500;
-
-  static final int IP_AND_UDP_BYTES = 28;
-  static final int MAX_DATAGRAM_BYTES = MAX_PACKET_BYTES - IP_AND_UDP_BYTES;
-
-  /** The most that a bundle adds to a packet. */
-  static final int OVERHEAD_BYTES = MAX_DATAGRAM_BYTES - Packet.MAX_BYTES;
-
   /** A fragment's offset and total length. */
   private static final int FRAGMENT_BYTES = 6;
 
   private static final int SERVICE = 1;
-
-  /** Spare repair has a service of its own, so that it can be told from other bundles. */
-  static final int SPARE_SERVICE = 2;
 
   /** Outlasts a conjunction in an agent's store, and still takes only four bytes. */
   private static final long LIFETIME_MS = Duration.ofDays(45).toMillis();
@@ -106,7 +100,8 @@ final class BundleFraming {
     return Bundle.of(
             Endpoint.ipn(topology.number(topology.self()), SERVICE),
             Endpoint.ipn(
-                topology.number(neighbour), frame instanceof Frame.Spare ? SPARE_SERVICE : SERVICE),
+                topology.number(neighbour),
+                frame instanceof Frame.Spare ? ConvergenceLayer.SPARE_SERVICE : SERVICE),
             created.time(),
             created.sequence(),
             LIFETIME_MS,
@@ -133,7 +128,8 @@ final class BundleFraming {
       Bundle part = Bundle.decode(datagram);
       Optional<String> named = topology.name(part.source().node());
       named.ifPresent(
-          party -> arrived.merge(party, (long) datagram.length + IP_AND_UDP_BYTES, Long::sum));
+          party ->
+              arrived.merge(party, (long) datagram.length + Sizes.IP_AND_UDP_BYTES, Long::sum));
       whole = fragments.accept(part, address + " " + named.orElse(""));
     } catch (MalformedException e) {
       if (Bundle.begins(datagram)) {
@@ -146,7 +142,7 @@ final class BundleFraming {
     }
     Bundle bundle = whole.get();
     long service = bundle.destination().service();
-    if (service != SERVICE && service != SPARE_SERVICE) {
+    if (service != SERVICE && service != ConvergenceLayer.SPARE_SERVICE) {
       deleted("it is for " + bundle.destination(), now);
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package interisland.dtn.link;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.dtn.link.frame.Frame;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -7,7 +7,32 @@ import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.dtn.bundle.Bundle;
-import interisland.dtn.link.ConvergenceLayer.Carrier;
+import interisland.dtn.link.coding.CodingMemory;
+import interisland.dtn.link.coding.Encoder;
+import interisland.dtn.link.custody.Custody;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.custody.Flight;
+import interisland.dtn.link.custody.Notices;
+import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.custody.Transit;
+import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Frame;
+import interisland.dtn.link.frame.MulticastPacket;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.hop.Backlog;
+import interisland.dtn.link.hop.HopReceiver;
+import interisland.dtn.link.hop.HopSender;
+import interisland.dtn.link.pacing.Batcher;
+import interisland.dtn.link.pacing.Budget;
+import interisland.dtn.link.pacing.Pacer;
+import interisland.dtn.link.pacing.Rations;
+import interisland.dtn.link.routing.Outages;
+import interisland.dtn.link.routing.Timing;
+import interisland.dtn.link.routing.Topology;
+import interisland.dtn.link.routing.Ways;
+import interisland.dtn.link.wire.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
+import interisland.dtn.link.wire.Overhead;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
@@ -63,9 +88,6 @@ public final class Link {
     /** Brings a note to {@link #overheard} at the node that leads, if there is another. */
     default void tellLeader(byte[] note) {}
   }
-
-  /** How long a node with many neighbours may gather what no host waits for, before it logs it. */
-  public static final long MAX_CROWD_GATHER_MS = 500;
 
   /** Bounds what a new leader sends again. */
   private static final long PROGRESS_MS = 500;

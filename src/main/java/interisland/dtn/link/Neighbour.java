@@ -1,6 +1,19 @@
 package interisland.dtn.link;
 
 import interisland.base.time.MissionClock;
+import interisland.dtn.link.coding.CodingMemory;
+import interisland.dtn.link.frame.Frame;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.frame.Sizes;
+import interisland.dtn.link.hop.HopReceiver;
+import interisland.dtn.link.hop.HopSender;
+import interisland.dtn.link.pacing.Pacer;
+import interisland.dtn.link.pacing.SizeFinder;
+import interisland.dtn.link.routing.Outages;
+import interisland.dtn.link.routing.Timing;
+import interisland.dtn.link.routing.Topology;
+import interisland.dtn.link.routing.Ways;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.federation.plan.Window;
 import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
@@ -199,7 +212,7 @@ final class Neighbour {
 
   void sent(Frame frame, int bytes, long now) {
     keepalive.bundleSent(now);
-    sender.rate.datagramSent(bytes + BundleFraming.IP_AND_UDP_BYTES);
+    sender.rate.datagramSent(bytes + Sizes.IP_AND_UDP_BYTES);
     sentBytes += bytes;
     spareBytes += frame instanceof Frame.Spare ? bytes : 0;
   }

@@ -1,6 +1,7 @@
 package interisland.dtn.link;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import interisland.dtn.link.frame.Packet;
 
 /**
  * The hop to one neighbouring custodian, as this node has seen it since it started. Only the node

@@ -1,5 +1,7 @@
 package interisland.dtn.link;
 
+import interisland.dtn.link.frame.Frame;
+import interisland.dtn.link.routing.Timing;
 import interisland.federation.plan.Window;
 import java.util.HashMap;
 import java.util.List;

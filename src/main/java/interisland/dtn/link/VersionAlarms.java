@@ -2,6 +2,8 @@ package interisland.dtn.link;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.dtn.link.frame.LinkVersion;
+import interisland.dtn.link.routing.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.cluster.state.StateContext;
-import interisland.dtn.link.Ranges;
+import interisland.dtn.link.frame.Ranges;
 
 /**
  * Lets the reader of a message tell when it was written, without the writer's wall clock.

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.FadingAlarms;
-import interisland.dtn.link.Transit;
+import interisland.dtn.link.custody.Transit;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

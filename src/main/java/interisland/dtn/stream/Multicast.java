@@ -1,9 +1,9 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
-import interisland.dtn.link.MulticastPacket;
-import interisland.dtn.link.MulticastSplitter;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.custody.MulticastSplitter;
+import interisland.dtn.link.frame.MulticastPacket;
+import interisland.dtn.link.routing.Topology;
 import interisland.federation.trust.Chain;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,11 +7,12 @@ import interisland.base.heap.Share;
 import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
-import interisland.dtn.link.Arrival;
 import interisland.dtn.link.Link;
-import interisland.dtn.link.Packet;
-import interisland.dtn.link.Progress;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.routing.Timing;
+import interisland.dtn.link.routing.Topology;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,10 +178,10 @@ final class PacketBuffer implements Link.Keeper {
     Topology known = topology.get();
     int crowd = known.routes().plan().neighbourCount(known.self()) - FEW_NEIGHBOURS;
     long crowdMs =
-        (long) (Math.min(Link.MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
+        (long) (Math.min(Timing.MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
     return line.awaited
         ? line.gatherMs
-        : Math.max(line.gatherMs, Math.min(Link.MAX_CROWD_GATHER_MS, crowdMs));
+        : Math.max(line.gatherMs, Math.min(Timing.MAX_CROWD_GATHER_MS, crowdMs));
   }
 
   private void proposeIn(long delayMs, Line line) {

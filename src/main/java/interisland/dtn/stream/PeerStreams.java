@@ -1,7 +1,7 @@
 package interisland.dtn.stream;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import interisland.dtn.link.Ranges;
+import interisland.dtn.link.frame.Ranges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -2,10 +2,10 @@ package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
-import interisland.dtn.link.Arrival;
-import interisland.dtn.link.Packet;
-import interisland.dtn.link.Ranges;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.frame.Ranges;
+import interisland.dtn.link.routing.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

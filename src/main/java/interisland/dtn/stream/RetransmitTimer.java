@@ -1,11 +1,11 @@
 package interisland.dtn.stream;
 
 import interisland.base.time.MissionClock;
-import interisland.dtn.link.Custody;
-import interisland.dtn.link.CustodyQueue;
-import interisland.dtn.link.Packet;
-import interisland.dtn.link.Ranges;
-import interisland.dtn.link.TimerDeferral;
+import interisland.dtn.link.custody.Custody;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.frame.Ranges;
+import interisland.dtn.link.hop.TimerDeferral;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.cluster.state.StateContext;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.federation.plan.Routes;
 import java.util.Comparator;
 import java.util.List;

@@ -1,11 +1,11 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.Cbor;
-import interisland.dtn.link.Arrival;
-import interisland.dtn.link.CustodyQueue;
-import interisland.dtn.link.Flight;
-import interisland.dtn.link.Progress;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.custody.Flight;
+import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.routing.Topology;
 import java.util.List;
 import java.util.stream.Stream;
 

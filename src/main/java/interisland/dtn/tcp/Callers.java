@@ -2,7 +2,7 @@ package interisland.dtn.tcp;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.dtn.link.Challenge;
+import interisland.dtn.link.frame.Challenge;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;

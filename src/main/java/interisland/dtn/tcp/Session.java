@@ -1,7 +1,7 @@
 package interisland.dtn.tcp;
 
 import interisland.base.heap.HeapBudget;
-import interisland.dtn.link.Overhead;
+import interisland.dtn.link.wire.Overhead;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

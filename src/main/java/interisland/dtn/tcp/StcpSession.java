@@ -2,7 +2,7 @@ package interisland.dtn.tcp;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
-import interisland.dtn.link.Overhead;
+import interisland.dtn.link.wire.Overhead;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;

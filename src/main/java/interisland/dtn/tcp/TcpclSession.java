@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
-import interisland.dtn.link.Overhead;
+import interisland.dtn.link.wire.Overhead;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package interisland.node.admin;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
-import interisland.dtn.link.Custodians;
 import interisland.dtn.link.NeighbourStatus;
+import interisland.dtn.link.routing.Custodians;
 import interisland.federation.plan.Plan;
 import interisland.serve.http.Metrics;
 import java.time.Instant;

@@ -2,7 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
-import interisland.dtn.link.Custodians;
+import interisland.dtn.link.routing.Custodians;
 import interisland.dtn.stream.TransportStatus;
 import interisland.federation.Federation;
 import interisland.federation.Party;

@@ -17,7 +17,7 @@ import interisland.cluster.state.IslandState;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
-import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.external.resolver.Fetchers;
 import interisland.external.xfr.Dialer;
 import interisland.external.xfr.DnsClient;

@@ -12,7 +12,7 @@ import interisland.cluster.folder.FormatMark;
 import interisland.dns.access.Access;
 import interisland.dtn.directory.RelayDirectory;
 import interisland.dtn.link.Link;
-import interisland.dtn.link.UdpConvergenceLayer;
+import interisland.dtn.link.wire.UdpConvergenceLayer;
 import interisland.dtn.tcp.TcpConvergenceLayer;
 import interisland.federation.trust.Curves;
 import interisland.node.config.Addresses;

@@ -1,7 +1,7 @@
 package interisland.tools.emulator;
 
 import interisland.base.time.LabClock;
-import interisland.dtn.link.ConvergenceLayer;
+import interisland.dtn.link.wire.ConvergenceLayer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;

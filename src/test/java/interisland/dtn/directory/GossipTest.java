@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.frame.Packet;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;

@@ -5,8 +5,8 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.dtn.link.ConvergenceLayer.Carrier;
-import interisland.dtn.link.Overhead;
+import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
+import interisland.dtn.link.wire.Overhead;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import org.junit.jupiter.api.BeforeEach;

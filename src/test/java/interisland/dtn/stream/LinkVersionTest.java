@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dtn.bundle.Bundle;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.frame.Packet;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.trust.Keyring;
 import interisland.node.config.Scenario.Noise;

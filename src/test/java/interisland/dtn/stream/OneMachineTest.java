@@ -6,8 +6,8 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.dtn.link.ConvergenceLayer.Carrier;
 import interisland.dtn.link.NeighbourStatus;
+import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;

@@ -4,7 +4,7 @@ import interisland.base.health.Alarms;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
 import interisland.dtn.link.Link;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.node.relay.Relay;
 
 /** A relay in a {@link Space}, which can crash, lose its store, and start again. */

@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.MemoryStore;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.dtn.stream.Transport.Channel;
 import org.junit.jupiter.api.Test;
 

@@ -8,9 +8,9 @@ import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
-import interisland.dtn.link.CustodyQueue;
 import interisland.dtn.link.NeighbourStatus;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.frame.Packet;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;

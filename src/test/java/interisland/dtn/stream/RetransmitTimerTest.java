@@ -3,7 +3,7 @@ package interisland.dtn.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.MemoryStore;
-import interisland.dtn.link.Custody;
+import interisland.dtn.link.custody.Custody;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;

@@ -6,7 +6,7 @@ import static interisland.dtn.stream.Space.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.state.LocalReplica;
-import interisland.dtn.link.Topology;
+import interisland.dtn.link.routing.Topology;
 import interisland.federation.Federation;
 import interisland.node.config.Scenario.Noise;
 import interisland.zone.ZoneTables;

@@ -10,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms;
-import interisland.dtn.link.Arrival;
-import interisland.dtn.link.Custody;
-import interisland.dtn.link.CustodyQueue;
-import interisland.dtn.link.Flight;
-import interisland.dtn.link.Packet;
-import interisland.dtn.link.Progress;
+import interisland.dtn.link.custody.Custody;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.custody.Flight;
+import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Packet;
 import interisland.dtn.stream.Space.Hours;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;

@@ -2,9 +2,9 @@ package interisland.replication.feed;
 
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
-import interisland.dtn.link.CustodyQueue;
-import interisland.dtn.link.Notices;
-import interisland.dtn.link.Packet;
+import interisland.dtn.link.custody.CustodyQueue;
+import interisland.dtn.link.custody.Notices;
+import interisland.dtn.link.frame.Packet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package interisland.replication.feed.publish;
 
-import interisland.dtn.link.PulseTurns;
+import interisland.dtn.link.hop.PulseTurns;
 import interisland.federation.plan.Routes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;

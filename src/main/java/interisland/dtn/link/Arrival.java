@@ -1,7 +1,0 @@
-package interisland.dtn.link;
-
-import com.fasterxml.jackson.annotation.JsonProperty;
-
-/** A well-formed packet from a neighbour, which goes on holding it until told that it is kept. */
-public record Arrival(
-    String neighbour, int session, long sequence, @JsonProperty("parcel") byte[] packet) {}

@@ -1,0 +1,126 @@
+package interisland.dtn.link.coding;
+
+import interisland.dtn.link.frame.Frame;
+import interisland.dtn.link.frame.Packet;
+import interisland.dtn.link.frame.Sizes;
+import interisland.federation.plan.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repair of packets that leave alone: each goes again as it is, at ages that grow by half,
+ * until it is reported. So a fade delays it by at most half as long again as it lasts. Ages count
+ * only time in contact. The schedules that were tried are in journal/lone-messages.md.
+ */
+public final class Copies {
+  /** The least time between two copies on a long hop. */
+  public static final long FIRST_AGE_MS = 1000;
+
+  /** A packet for which no host waits takes one part in so many of a link, after its first copy. */
+  private static final int SHARE = 200;
+
+  /**
+   * A later acknowledgement makes up for a lost one. A scarce cap affords no more for any packet.
+   */
+  private static final int OF_AN_ACKNOWLEDGEMENT = 2;
+
+  /** Where no report can come, the packet's source answers for it after so many. */
+  private static final int WITHOUT_A_WAY_BACK = 4;
+
+  private static final class Sent {
+    final Frame.Lone frame;
+    final long at;
+    final long leastGapMs;
+    final boolean reportable;
+    int left;
+    long dueAt;
+    long lastAt;
+
+    Sent(Frame.Lone frame, long at, long leastGapMs, boolean reportable) {
+      this.frame = frame;
+      this.at = at;
+      this.lastAt = at;
+      this.leastGapMs = leastGapMs;
+      this.reportable = reportable;
+    }
+  }
+
+  private final LongPredicate unconfirmed;
+  private final List<Sent> sent = new ArrayList<>();
+  private long inContact;
+  private long passedAt = Long.MAX_VALUE;
+
+  public Copies(LongPredicate unconfirmed) {
+    this.unconfirmed = unconfirmed;
+  }
+
+  /** Counts the time in contact. Call it while the window is open, before all else. */
+  public void passTime(Window window, long now) {
+    inContact += Math.max(0, now - Math.max(passedAt, window.startMs()));
+    passedAt = now;
+  }
+
+  /**
+   * Schedules the copies of a packet that has left.
+   *
+   * @param firstAgeMs when the packet's first copy is due
+   * @param reportable whether the plan has a way back
+   */
+  public void add(Frame.Lone frame, Window window, long firstAgeMs, boolean reportable) {
+    Packet packet = Packet.read(frame.source().packet());
+    long bytes = (long) frame.source().packet().length + Sizes.MAX_PACKET_BYTES - Packet.MAX_BYTES;
+    long gapMs = Math.max(firstAgeMs, window.sendingMs((packet.awaited() ? 2 : SHARE) * bytes));
+    Sent entry = new Sent(frame, inContact, gapMs, reportable);
+    entry.left =
+        packet.priority() == Packet.ACK_PRIORITY || window.isScarce()
+            ? OF_AN_ACKNOWLEDGEMENT
+            : reportable ? Integer.MAX_VALUE : WITHOUT_A_WAY_BACK;
+    entry.dueAt = inContact + Math.max(firstAgeMs, window.sendingMs(2 * bytes));
+    sent.add(entry);
+  }
+
+  /** A copy that is due, which then counts as sent. */
+  public Frame.@Nullable Lone next() {
+    forgetSettled();
+    for (Sent entry : sent) {
+      if (entry.dueAt <= inContact) {
+        entry.left--;
+        entry.lastAt = inContact;
+        entry.dueAt = inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
+        return entry.frame;
+      }
+    }
+    return null;
+  }
+
+  /** The neighbour is heard, so what has gone unreported for so long is lost, and due again. */
+  public void hurry(long unreportedMs) {
+    for (Sent entry : sent) {
+      if (inContact - entry.lastAt > unreportedMs) {
+        entry.dueAt = Math.min(entry.dueAt, inContact);
+      }
+    }
+  }
+
+  /** Mission time until the next is due. */
+  public double waitMs() {
+    return sent.stream()
+        .mapToDouble(entry -> (double) (entry.dueAt - inContact))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  public boolean hasWork() {
+    forgetSettled();
+    return !sent.isEmpty();
+  }
+
+  private void forgetSettled() {
+    sent.removeIf(
+        entry ->
+            entry.left == 0
+                || (entry.reportable && !unconfirmed.test(entry.frame.source().sequence())));
+  }
+}

@@ -1,0 +1,2 @@
+/** The erasure codes, and how much repair a hop gets. */
+package interisland.dtn.link.coding;

@@ -1,0 +1,2 @@
+/** What crosses a hop: packets, frames and their sizes. */
+package interisland.dtn.link.frame;
