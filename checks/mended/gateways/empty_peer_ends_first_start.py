@@ -1,7 +1,7 @@
 """Input: As formed_again_member_outvotes_saved_update: B and C save an update before A has run, and B's whole machine is lost and
 formed again. This time C starts once without its data disk, so on an empty folder. Later it starts with the disk.
-Fault: A and B show serial 1 after serial 2, and deny the saved name. Nobody has vouched, and the clocks are right.
-Right: They wait, as they do while C is down. docs/design/cluster.md says that such a loss also needs `vouch` or a clock set back.
+Fault: A and B show serial 1 after serial 2, and deny the saved name. Nobody has vouched for the new folder, and the clocks are right.
+Right: They wait, as they do while C is down. docs/design/cluster.md says that such a loss also needs `vouch`.
 Promises: B12, B13, N4.
 Cause: Peers.knowsNoOtherFolder counts an empty member as heard.
 --control leaves C down meanwhile. Run from the root of a checkout. Exits 1 while the fault is there."""
@@ -35,6 +35,8 @@ def data(n):
 
 
 assert not any([p.wait() for p in [set_up(2), set_up(3)]])
+for n in 2, 3:
+    must(f"{II} vouch earth/earth-{n}.toml")
 b, c = run(2), run(3)
 assert wait(lambda: serial(ip(2), "earth.") == 1, 60), sh("tail 2.log")
 assert wait(

@@ -61,6 +61,7 @@ with scratch() as f:
         epoch = re.findall(r"--epoch (\d+)", restore(1))[-1]
         for number in (2, 3):
             restore(number, "--epoch", epoch)
+        step(run("vouch", lab.folder / "earth-2/node.toml"))
         for number in (1, 2, 3) if "--control" in sys.argv else (1, 2):
             lab.run("start", f"earth-{number}")
         wait_for(

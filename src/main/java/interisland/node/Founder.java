@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.member.Founding;
 import interisland.cluster.state.Command;
 import interisland.dns.ZonePattern;
@@ -60,7 +59,6 @@ public final class Founder {
    * @param saidNew whether the operator has said that the island is new, in place of its mark
    */
   public static long form(NodeConfig config, OptionalLong epoch, int leap, boolean saidNew) {
-    FirstWait wait = FoundingNote.firstWait(config, epoch);
     Genesis genesis =
         genesis(
             config, epoch.orElseGet(() -> Genesis.epochAt(config.clock().now(), saidNew)), leap);
@@ -86,7 +84,8 @@ public final class Founder {
         FoundingNote.write(config, disk, genesis.epoch());
       }
       genesis.found(disk, Curves.REAL, List.of());
-      Founding.assign(disk, config.gateway().orElseThrow().member(config.node()), wait);
+      Founding.assign(
+          disk, config.gateway().orElseThrow().member(config.node()), epoch.isPresent());
       NewSiteMark.useUp(config);
       SettingsFile.formed(config);
     }
@@ -123,7 +122,7 @@ public final class Founder {
                     Founding.foundLike(disk, first);
                   }
                   Founding.assign(
-                      disk, config.gateway().orElseThrow().member(config.node()), FirstWait.NONE);
+                      disk, config.gateway().orElseThrow().member(config.node()), false);
                 }
                 SettingsFile.formed(config);
               }

@@ -5,7 +5,6 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Store;
 import interisland.base.store.UnwritableException;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
@@ -556,13 +555,13 @@ public final class DataFolder {
    * that was {@link #announced}, the new log awaits every member.
    */
   public Checkpoint begin(Checkpoint sealed) {
-    FirstWait wait = Files.exists(announced()) ? FirstWait.FOR_ALL : FirstWait.NONE;
+    boolean awaitsAll = Files.exists(announced());
     Checkpoint first =
         replace(
             sealed,
             Incarnation.first(sealed.position(), FOUNDING_STAMP),
             null,
-            fresh -> fresh.setFirstWait(wait));
+            fresh -> fresh.setAwaitsAll(awaitsAll));
     twins.scrub(first);
     return first;
   }

@@ -452,13 +452,14 @@ public final class LogStore implements AutoCloseable {
     promise(VOUCHED, new ByteWriter().u8(vouched ? 1 : 0));
   }
 
-  public FirstWait firstWait() {
+  /** Whether this new folder votes only after hearing every member. 0.6 stored a time here. */
+  public boolean awaitsAll() {
     byte[] value = store.get(AWAITS_ALL);
-    return value == null ? FirstWait.NONE : FirstWait.read(new ByteReader(value));
+    return value != null && new ByteReader(value).u64() != 0;
   }
 
-  public void setFirstWait(FirstWait wait) {
-    promise(AWAITS_ALL, wait.write(new ByteWriter()));
+  public void setAwaitsAll(boolean awaits) {
+    promise(AWAITS_ALL, new ByteWriter().u64(awaits ? Long.MAX_VALUE : 0));
   }
 
   public Stamp stamp() {

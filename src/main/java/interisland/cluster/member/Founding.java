@@ -12,7 +12,6 @@ import interisland.base.store.Store;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.Enrolment;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
@@ -142,7 +141,7 @@ public final class Founding {
                         : "is the folder of another member than " + member.name()));
       }
       log.setVouched(true);
-      log.setFirstWait(FirstWait.NONE);
+      log.setAwaitsAll(false);
       Stamp.create(disk, log.stamp().name() + 1).apply(disk, log);
       Folders.delete(SideJournal.mark(disk));
       disk.sync(disk.root());
@@ -158,13 +157,13 @@ public final class Founding {
    * Records which member owns a new folder. It stays that member at any address, and no other
    * starts on a copy of it.
    *
-   * @param wait how long its {@link FirstStart} may last
+   * @param awaitsAll whether it may be the member's second in its epoch; see {@link FirstStart}
    */
-  public static void assign(Disk disk, Member member, FirstWait wait) {
+  public static void assign(Disk disk, Member member, boolean awaitsAll) {
     DataFolder data = DataFolder.ofStopped(disk);
     try (LogStore log = data.open(data.newestCheckpoint()).log()) {
       log.setOwner(member.name());
-      log.setFirstWait(wait);
+      log.setAwaitsAll(awaitsAll);
       log.sync();
     }
     Enrolment.record(disk, member);

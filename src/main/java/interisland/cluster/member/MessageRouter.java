@@ -43,9 +43,6 @@ record MessageRouter(
     /** The node has forgotten something. It leaves the log and the fence, to be refilled. */
     void outdated(String why);
 
-    /** Only while it runs Raft. */
-    FirstStart firstStart();
-
     void told(Member follower, byte[] note);
 
     /** Greets the peers now. */
@@ -117,8 +114,6 @@ record MessageRouter(
       case PeerMessage.Read read -> sender.read(from, read);
       case PeerMessage.Unsound(long transfer) -> sender.unsound(from, transfer);
       case PeerMessage.Digest digest -> comparer.heard(from, digest);
-      case PeerMessage.AskClock ask -> node.firstStart().asked(from, ask);
-      case PeerMessage.ClockAgrees _ -> node.firstStart().clockAgrees(from);
       case PeerMessage.AskVoters ask when driver.isLeader() ->
           changes.asked(from, ask, driver, applier.undisputedBarrier());
       case PeerMessage.RollCall(long nonce) -> peers.send(from, new PeerMessage.Present(nonce));

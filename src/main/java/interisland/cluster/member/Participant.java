@@ -372,11 +372,6 @@ final class Participant
   }
 
   @Override
-  public FirstStart firstStart() {
-    return requireNonNull(running).firstStart();
-  }
-
-  @Override
   public long logBase() {
     return requireNonNull(running).log().base();
   }
@@ -413,7 +408,7 @@ final class Participant
 
   @Override
   public boolean mayElect() {
-    return firstStart().isOver();
+    return requireNonNull(running).mayElect();
   }
 
   @Override

@@ -48,10 +48,6 @@ final class Running {
     return raft;
   }
 
-  FirstStart firstStart() {
-    return firstStart;
-  }
-
   void start() {
     raft.start();
   }
@@ -65,6 +61,11 @@ final class Running {
   /** See {@link RaftDriver.Owner#mayCountFor}. */
   boolean mayCountFor(Member peer) {
     return objections == null || objections.allow(peer, environment.raft().nanos());
+  }
+
+  /** See {@link RaftDriver.Owner#mayElect}. */
+  boolean mayElect() {
+    return firstStart.isOver();
   }
 
   void tickWaits() {

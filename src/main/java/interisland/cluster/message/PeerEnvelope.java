@@ -59,8 +59,6 @@ public record PeerEnvelope(
           case PeerMessage.AskVoters ask -> out.u8('L').u64(ask.request()).u8(1);
           case PeerMessage.CurrentVoters reply ->
               Members.writeAll(out.u8('V').u64(reply.request()), reply.voters());
-          case PeerMessage.AskClock ask -> out.u8('k').u64(ask.now());
-          case PeerMessage.ClockAgrees _ -> out.u8('K');
           case PeerMessage.AskDescent ask -> ask.from().write(out.u8('i'));
           case PeerMessage.Descends reply -> reply.from().write(out.u8('I'));
           case PeerMessage.Introduction both ->
@@ -128,8 +126,6 @@ public record PeerEnvelope(
       case 't' -> new PeerMessage.Note(in.sized());
       case 'y' -> new PeerMessage.MayRefill();
       case 'V' -> new PeerMessage.CurrentVoters(in.u64(), Members.readAll(in));
-      case 'k' -> new PeerMessage.AskClock(in.u64());
-      case 'K' -> new PeerMessage.ClockAgrees();
       case 'i' -> new PeerMessage.AskDescent(Incarnation.read(in));
       case 'I' -> new PeerMessage.Descends(Incarnation.read(in));
       case 'G' -> new PeerMessage.Introduction(folders(in), hello(in));

@@ -128,11 +128,6 @@ public sealed interface PeerMessage {
 
   record CurrentVoters(long request, List<Member> voters) implements PeerMessage {}
 
-  /** A newly founded node asks whether the receiver's clock shows about this time. */
-  record AskClock(long now) implements PeerMessage {}
-
-  record ClockAgrees() implements PeerMessage {}
-
   /** The leader asks who is running, before it changes the members. */
   record RollCall(long nonce) implements PeerMessage {}
 

@@ -4,7 +4,6 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.time.LabClock;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.member.Founding;
 import interisland.node.config.NodeConfig;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class FoundingNote {
   private static final Duration LONGEST_FOUNDING = Duration.ofHours(6);
-  private static final Duration PROMPT_FOUNDING = Duration.ofSeconds(20);
   private static final Logger LOG = LoggerFactory.getLogger(FoundingNote.class);
 
   private FoundingNote() {}
@@ -60,23 +57,6 @@ public final class FoundingNote {
                       : "the epoch is over %d hours old by this clock, so %s may have been given it before"
                           .formatted(LONGEST_FOUNDING.toHours(), config.node())));
     }
-  }
-
-  /**
-   * How long a folder that is founded now must hear every member before it votes. A member that
-   * chooses the epoch cannot have run in it. Nor can one that is founded in the epoch's first
-   * moments have saved anything unseen, since all such folders wait those moments out.
-   *
-   * @param given the epoch, if another member chose it
-   */
-  public static FirstWait firstWait(NodeConfig config, OptionalLong given) {
-    if (given.isEmpty()) {
-      return FirstWait.NONE;
-    }
-    long prompt = config.clock().during(PROMPT_FOUNDING.toMillis());
-    return Math.abs(config.clock().now() - given.getAsLong()) <= prompt
-        ? FirstWait.until(given.getAsLong() + prompt, config.clock(), System.nanoTime())
-        : FirstWait.FOR_ALL;
   }
 
   /** Refuses to form as a new island one whose clients may have seen later serials. */

@@ -5,7 +5,6 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.Checkpoint;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
@@ -27,7 +26,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +35,17 @@ public final class StoppedNode implements AutoCloseable {
   /**
    * The operator's choices for a new epoch.
    *
-   * @param epoch what the first node printed; null on that node
+   * @param epoch null to choose it now
+   * @param given whether an earlier command chose the epoch, so that this member may have run in it
    * @param afterEpoch an epoch that the new one must pass, whatever the time; or 0
    * @param leap how far each serial moves on, in place of passing its ceiling
    */
   public record Choices(
-      @Nullable Long epoch, long afterEpoch, @Nullable Integer leap, Map<Name, Integer> serials) {
+      @Nullable Long epoch,
+      boolean given,
+      long afterEpoch,
+      @Nullable Integer leap,
+      Map<Name, Integer> serials) {
     /**
      * For a folder that could not be read to its end. The rest may have raised any ceiling.
      *
@@ -226,13 +229,10 @@ public final class StoppedNode implements AutoCloseable {
     long later = Math.max(epoch, choices.afterEpoch() + step);
     Restoration restoration =
         new Restoration(config.party().name(), epoch, later, voters, leap, choices.serials());
-    FirstWait wait =
-        FoundingNote.firstWait(
-            config, choices.epoch() == null ? OptionalLong.empty() : OptionalLong.of(epoch));
     RecollectionFile.leaveTo(later, config.data(), replaced.leftTo(later));
     Restoration.Outcome outcome =
         restoration.found(disk, checkpoint, Curves.REAL, replaced.serials());
-    Founding.assign(disk, self(), wait);
+    Founding.assign(disk, self(), choices.given());
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);
     return new Renewal(later, outcome);

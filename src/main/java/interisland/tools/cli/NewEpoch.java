@@ -47,7 +47,7 @@ final class NewEpoch {
       description = "Begin an epoch after this one, which a wrong clock put in the future.")
   private long afterEpoch;
 
-  StoppedNode.Choices choices(@Nullable Long epoch) {
+  StoppedNode.Choices choices(@Nullable Long epoch, boolean given) {
     if (afterEpoch < 0 || afterEpoch >= MAX_EPOCH) {
       throw new Refusal(Refusal.Reason.INVALID, "--after-epoch takes the number in the alarm");
     }
@@ -61,7 +61,7 @@ final class NewEpoch {
           }
           chosen.put(Name.of(zone), serial.intValue());
         });
-    return new StoppedNode.Choices(epoch, afterEpoch, leap, chosen);
+    return new StoppedNode.Choices(epoch, given, afterEpoch, leap, chosen);
   }
 
   static void checkLeap(@Nullable Integer leap) {

@@ -59,7 +59,7 @@ final class RestoreCommand implements Callable<Integer> {
               .formatted(first.node()));
     }
     long begun = epoch == null ? first.clock().now() : epoch;
-    StoppedNode.Choices choices = newEpoch.choices(begun);
+    StoppedNode.Choices choices = newEpoch.choices(begun, epoch != null);
     output.note("Checking " + backup);
     BackupFile.Label label = BackupFile.check(backup);
     for (NodeConfig config : configs) {

@@ -47,7 +47,7 @@ final class SalvageCommand implements Callable<Integer> {
     if (LastRelease.owns(config.data())) {
       return Main.handOverTo(Launcher.LAST_0_6);
     }
-    StoppedNode.Choices choices = newEpoch.choices(null);
+    StoppedNode.Choices choices = newEpoch.choices(null, false);
     output.note("Reading the log in " + config.data());
     Restoration.Salvaged earlier = StoppedNode.replayEarlierFormat(config);
     try (StoppedNode node = new StoppedNode(config)) {

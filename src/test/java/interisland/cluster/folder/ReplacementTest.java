@@ -6,7 +6,6 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.store.Store;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.SideJournal;
@@ -204,7 +203,7 @@ class ReplacementTest {
     Member moved = new Member(node.member.name(), "elsewhere:1");
     salvage(node.disk, founded);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(moved);
-    Founding.assign(node.disk, founded, FirstWait.NONE);
+    Founding.assign(node.disk, founded, false);
     assertThat(Enrolment.of(node.disk, moved)).isEqualTo(founded);
   }
 }

@@ -2,11 +2,9 @@ package interisland.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.time.Scheduler;
-import interisland.cluster.log.FirstWait;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.member.SimulatedIsland.Node;
 import java.nio.file.Path;
@@ -224,7 +222,7 @@ class OneFolderTest {
     kill(b, c);
     island.forgetHistory();
     b.clockErrorMs = epoch - island.scheduler.millis();
-    MemoryDisk second = formed(b, "input", prompt(b));
+    MemoryDisk second = formed(b, "input", true);
     b.clockErrorMs = setRightLater ? 0 : b.clockErrorMs;
     b.restartOn(second);
     a.start();
@@ -235,7 +233,6 @@ class OneFolderTest {
   }
 
   @Test
-  @KnownBug("both-clocks-at-the-founding")
   void norDoesOneWhosePeersClockWasSetBackAlike() {
     startWithoutA();
     long epoch = island.scheduler.millis();
@@ -244,11 +241,14 @@ class OneFolderTest {
     island.forgetHistory();
     a.clockErrorMs = epoch - island.scheduler.millis();
     b.clockErrorMs = a.clockErrorMs;
-    b.restartOn(formed(b, "input", prompt(b)));
+    b.restartOn(formed(b, "input", true));
     a.start();
 
     island.run(30_000);
-    assertThat(island.nodes).as("both-clocks-at-the-founding").noneMatch(Node::serves);
+    assertThat(island.nodes).noneMatch(Node::serves);
+    a.clockErrorMs = 0;
+    b.clockErrorMs = 0;
+    assertWaitsFor(c);
   }
 
   @Test
@@ -264,25 +264,6 @@ class OneFolderTest {
     assertWaitsFor(c);
   }
 
-  @Test
-  void aMajorityThatIsFormedPromptlyBeginsOnceTheFirstMomentsAreOver() {
-    island = new SimulatedIsland(1, 3);
-    kill(island.nodes.toArray(Node[]::new));
-    island.forgetHistory();
-    a = island.nodes.get(0);
-    b = island.nodes.get(1);
-    b.clockErrorMs = 5000;
-    a.restartOn(formed(a, "input", FirstWait.NONE));
-    b.restartOn(formed(b, "input", prompt(b)));
-    island.run(19_000);
-    assertThat(island.nodes).noneMatch(Node::serves);
-    island.await("a start", () -> a.serves() && b.serves(), 5000);
-  }
-
-  private FirstWait prompt(Node node) {
-    return FirstWait.until(node.clock().now() + 20_000, node.clock(), node.raft.nanos());
-  }
-
   @ParameterizedTest
   @CsvSource({"formed", "empty", "foreign", "vouched"})
   void aFirstStartEndsWithTheLastMemberOrTheOperatorsWord(String how) {
@@ -292,15 +273,15 @@ class OneFolderTest {
     a = island.nodes.get(0);
     b = island.nodes.get(1);
     c = island.nodes.get(2);
-    a.restartOn(formed(a, "input", FirstWait.NONE));
-    b.restartOn(formed(b, "input", FirstWait.FOR_ALL));
+    a.restartOn(formed(a, "input", false));
+    b.restartOn(formed(b, "input", true));
     island.run(10_000);
     assertThat(island.nodes).noneMatch(Node::serves);
 
     switch (how) {
-      case "formed" -> c.restartOn(formed(c, "input", FirstWait.FOR_ALL));
+      case "formed" -> c.restartOn(formed(c, "input", true));
       case "empty" -> c.restartOn(new MemoryDisk());
-      case "foreign" -> c.restartOn(formed(c, "other input", FirstWait.NONE));
+      case "foreign" -> c.restartOn(formed(c, "other input", false));
       default -> {}
     }
     if (!how.equals("formed")) {
@@ -320,10 +301,10 @@ class OneFolderTest {
     island.assertConverges();
   }
 
-  private MemoryDisk formed(Node node, String input, FirstWait wait) {
+  private MemoryDisk formed(Node node, String input, boolean awaitsAll) {
     MemoryDisk disk = new MemoryDisk();
     Founding.found(disk, island.members(), ChainMachine.first(input));
-    Founding.assign(disk, node.member, wait);
+    Founding.assign(disk, node.member, awaitsAll);
     return disk;
   }
 
@@ -355,7 +336,7 @@ class OneFolderTest {
     island.assertConverges();
     kill(b, c);
     island.forgetHistory();
-    b.restartOn(formed(b, "input", FirstWait.FOR_ALL));
+    b.restartOn(formed(b, "input", true));
     a.start();
   }
 

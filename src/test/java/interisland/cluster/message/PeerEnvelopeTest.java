@@ -84,8 +84,6 @@ class PeerEnvelopeTest {
           new PeerMessage.MayRefill(),
           new PeerMessage.AskVoters(-4),
           new PeerMessage.CurrentVoters(-4, List.of(MEMBER)),
-          new PeerMessage.AskClock(5),
-          new PeerMessage.ClockAgrees(),
           new PeerMessage.AskDescent(INCARNATION),
           new PeerMessage.Descends(INCARNATION),
           new PeerMessage.Remembered(INCARNATION),

@@ -44,23 +44,21 @@ class FoundingIT {
   }
 
   @Test
-  void aMemberThatIsGivenAnEpochLaterAwaitsEveryOtherUntilItIsVouchedFor() throws Exception {
-    long minuteAgo = epoch - Duration.ofMinutes(1).toMillis();
-    Shell.interisland("form", config(2), "--epoch", minuteAgo).ok();
+  void aMemberThatIsGivenAnEpochAwaitsEveryOtherUntilItIsVouchedFor() throws Exception {
+    // The clock will still show the time of this epoch when the command reads it.
+    Shell.interisland("form", config(2), "--epoch", System.currentTimeMillis()).ok();
     long ahead = epoch + Duration.ofMinutes(30).toMillis();
     Shell.interisland("restore", backUp(epoch), config(3), "--epoch", ahead).ok();
-    assertThat(List.of(1, 2, 3))
-        .map(this::awaitsAllUntil)
-        .containsExactly(0L, Long.MAX_VALUE, Long.MAX_VALUE);
+    assertThat(List.of(1, 2, 3)).map(this::awaitsAll).containsExactly(false, true, true);
 
     Shell.interisland("vouch", config(2)).ok();
-    assertThat(awaitsAllUntil(2)).isZero();
+    assertThat(awaitsAll(2)).isFalse();
   }
 
-  private long awaitsAllUntil(int node) {
+  private boolean awaitsAll(int node) {
     try (RocksDisk disk = new RocksDisk(data(node));
         LogStore log = DataFolder.ofStopped(disk).open().log()) {
-      return log.firstWait().until();
+      return log.awaitsAll();
     }
   }
 

@@ -57,6 +57,7 @@ class RestoreIT {
               "--epoch",
               first.path("epoch").asLong())
           .ok();
+      Shell.interisland("vouch", drill.config("earth-2")).ok();
       drill.lab().restart(EARTH);
       drill.lab().resume("earth");
 
