@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param digest an order-free hash of the records; empty in a partial replica
  */
 public record Head(long epoch, long sequence, byte[] chain, byte[] digest) {
+  /** The same version under another number. */
+  public Head at(long otherSequence) {
+    return new Head(epoch, otherSequence, chain, digest);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Head head

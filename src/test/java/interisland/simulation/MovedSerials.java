@@ -77,7 +77,7 @@ final class MovedSerials {
       if (island.suffixes().isClosed(apex)) {
         changers.add(site);
       }
-      maySkip |= replaced && zones.hasRestored() && !followsLast(zone, deed(island));
+      maySkip |= replaced && zones.hasRestored() && !followsLast(zone);
       last = zone;
       freeSince.remove(site);
       long sequence = zone.head().sequence();
@@ -105,13 +105,10 @@ final class MovedSerials {
     }
   }
 
-  /**
-   * Whether a zone begins as it last was. It may have a later serial only if its last island gave
-   * it straight here, which is a known issue.
-   */
-  private boolean followsLast(Zone zone, Deed deed) {
+  /** Whether a zone begins with the records that it last had, at that serial or a later one. */
+  private boolean followsLast(Zone zone) {
     Ledger.Copy copy = new Ledger.Copy(zone, zone.head().digest());
-    if (last != null && last.info().origin().equals(deed.giver())) {
+    if (last != null) {
       copy = copy.withSerial(Serials.of(requireNonNull(last.soa())));
     }
     return last == null || Arrays.equals(copy.digest(), last.head().digest());

@@ -6,6 +6,7 @@ import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedListener;
 import interisland.replication.feed.model.FeedSubscriber;
+import interisland.replication.feed.move.LongPapers;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Retirement;
@@ -247,6 +248,8 @@ final class Sessions implements Transport.Reader {
           new Retirement(context, registry.get()).asked(from, question);
       case Control.Needed answer -> registry.get().own().givers.hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
+      case Control.PapersPart part ->
+          new LongPapers(context, registry.get().tenures).hear(from, part);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->

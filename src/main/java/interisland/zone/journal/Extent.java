@@ -33,9 +33,18 @@ final class Extent {
   /** How many pieces of the next transaction there are. */
   int staged;
 
+  /** How far the history has been renumbered. Its other rows keep their first numbers. */
+  long shift;
+
+  /** The number under which a sequence is stored. */
+  long stored(long sequence) {
+    return Math.max(0, sequence - shift);
+  }
+
   byte[] encode() {
     ByteWriter out = new ByteWriter().varint(oldest).varint(oldestBytes).varint(bytes);
-    return out.u8(regular ? 1 : 0).varint(staged).toBytes();
+    out.u8(regular ? 1 : 0).varint(staged);
+    return (shift == 0 ? out : out.u64(shift)).toBytes();
   }
 
   static Extent decode(byte[] stored) {
@@ -46,6 +55,7 @@ final class Extent {
     extent.bytes = in.varint();
     extent.regular = in.u8() == 1;
     extent.staged = in.remaining() == 0 ? 0 : in.count(Integer.MAX_VALUE);
+    extent.shift = in.remaining() == 0 ? 0 : in.u64();
     return extent;
   }
 }

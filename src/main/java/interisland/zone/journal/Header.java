@@ -24,6 +24,20 @@ record Header(
 
   private static final int USUAL_BYTES = 192;
 
+  Header shifted(long by) {
+    return by == 0
+        ? this
+        : new Header(
+            before.at(before.sequence() + by),
+            last + by,
+            bytesBefore,
+            bytesAfter,
+            serialAfter,
+            soaBefore,
+            pieces,
+            steps);
+  }
+
   byte[] encode() {
     ByteWriter out =
         new ByteWriter(USUAL_BYTES + steps.length)

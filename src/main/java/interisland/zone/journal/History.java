@@ -132,6 +132,15 @@ final class History {
     }
   }
 
+  /** Adds to all of a history's sequences. Call it before the zone's head moves too. */
+  void renumber(Name apex, long by) {
+    Extent extent = extent(apex);
+    extent.shift += by;
+    extent.oldest += by;
+    extent.oldestBlocks.clear();
+    save(apex, extent);
+  }
+
   void suspend(Name apex, Head end) {
     extents.remove(apex);
     store.put(key(SUSPENDED, apex).toBytes(), Cbor.encode(end));
@@ -164,7 +173,7 @@ final class History {
     Extent extent = extent(apex);
     deletePieces(apex, sequence + 1, steps.storedPieces(), extent.staged);
     for (Piece piece : steps.takePieces()) {
-      store.put(pieceKey(apex, piece.sequence(), piece.index()), piece.stored());
+      store.put(pieceKey(apex, extent.stored(piece.sequence()), piece.index()), piece.stored());
     }
     steps
         .surcharges()
@@ -191,7 +200,7 @@ final class History {
               block.soaBefore(),
               block.pieces(),
               small ? block.steps() : new byte[0]);
-      store.put(key(HEADERS, apex, block.last()), header.encode());
+      store.put(key(HEADERS, apex, block.last()), header.shifted(-extent.shift).encode());
       changed |= extent.bytes == 0 || (extent.regular && !block.regular());
       extent.bytes = header.bytesAfter();
       extent.regular &= block.regular();
@@ -206,13 +215,13 @@ final class History {
   }
 
   @Nullable Step piece(Name apex, long sequence, int index) {
-    byte[] stored = store.get(pieceKey(apex, sequence, index));
+    byte[] stored = store.get(pieceKey(apex, extent(apex).stored(sequence), index));
     return stored == null ? null : new Step(sequence, Rr.read(Step.atDelta(stored)), stored, 0);
   }
 
   /** The steps with the edits of the block that ends at a sequence. Pieces are read one by one. */
   Stream<Step> steps(Name apex, long last) {
-    Header header = header(apex, last);
+    Header header = header(apex, extent(apex), last);
     return header.pieces() == 0
         ? steps(apex, header).stream()
         : IntStream.range(0, header.pieces())
@@ -334,7 +343,7 @@ final class History {
       surcharged = true;
     }
     if (surcharged) {
-      store.deleteRange(key(SURCHARGES, apex, 0), key(SURCHARGES, apex, extent.oldest + 1));
+      store.deleteRange(storedKey(SURCHARGES, apex, 0), key(SURCHARGES, apex, extent.oldest + 1));
     }
     if (extent.oldest != before) {
       save(apex, extent);
@@ -355,7 +364,7 @@ final class History {
     }
     extent.oldestBlocks.clear();
     for (int table : List.of(HEADERS, BLOCKS, PIECES)) {
-      store.deleteRange(key(table, apex, 0), key(table, apex, extent.oldest + 1));
+      store.deleteRange(storedKey(table, apex, 0), key(table, apex, extent.oldest + 1));
     }
   }
 
@@ -390,12 +399,13 @@ final class History {
   private Map<Long, Long> surcharges(Name apex, long sequence, long sum) {
     Map<Long, Long> found = new HashMap<>();
     long[] room = {sum};
+    long shift = extent(apex).shift;
     store.scan(
         key(SURCHARGES, apex, sequence + 1),
         Store.after(key(SURCHARGES, apex).toBytes()),
         (key, value) -> {
           long bytes = new ByteReader(value).varint();
-          found.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), bytes);
+          found.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) + shift, bytes);
           room[0] -= bytes;
           return room[0] >= 0;
         });
@@ -415,10 +425,11 @@ final class History {
 
   /** Visits the headers of the blocks that go past a sequence. */
   private void headers(Name apex, long sequence, Predicate<Header> visitor) {
+    long shift = extent(apex).shift;
     store.scan(
         key(HEADERS, apex, sequence + 1),
         Store.after(key(HEADERS, apex).toBytes()),
-        (key, value) -> visitor.test(Header.decode(value)));
+        (key, value) -> visitor.test(Header.decode(value).shifted(shift)));
   }
 
   private List<Step> steps(Name apex, Header header) {
@@ -447,7 +458,7 @@ final class History {
     }
     Extent extent = Extent.decode(stored);
     if (extent.bytes > 0) {
-      extent.bytes = header(apex, zones.apply(apex).head().sequence()).bytesAfter();
+      extent.bytes = header(apex, extent, zones.apply(apex).head().sequence()).bytesAfter();
     }
     return extent;
   }
@@ -456,25 +467,30 @@ final class History {
     store.put(key(EXTENTS, apex).toBytes(), extent.encode());
   }
 
-  private Header header(Name apex, long last) {
-    return Header.decode(requireNonNull(store.get(key(HEADERS, apex, last))));
+  private Header header(Name apex, Extent extent, long last) {
+    byte[] row = store.get(storedKey(HEADERS, apex, extent.stored(last)));
+    return Header.decode(requireNonNull(row)).shifted(extent.shift);
   }
 
   private void deletePieces(Name apex, long sequence, int from, int to) {
     for (int index = from; index < to; index++) {
-      store.delete(pieceKey(apex, sequence, index));
+      store.delete(pieceKey(apex, extent(apex).stored(sequence), index));
     }
   }
 
-  static byte[] pieceKey(Name apex, long sequence, int index) {
-    return key(PIECES, apex).u64(sequence).u32(index).toBytes();
+  static byte[] pieceKey(Name apex, long storedSequence, int index) {
+    return key(PIECES, apex).u64(storedSequence).u32(index).toBytes();
   }
 
   static ByteWriter key(int table, Name apex) {
     return Keyspace.LEDGER.key(table).raw(apex.wire());
   }
 
-  private static byte[] key(int table, Name apex, long sequence) {
-    return key(table, apex).u64(sequence).toBytes();
+  private byte[] key(int table, Name apex, long sequence) {
+    return storedKey(table, apex, extent(apex).stored(sequence));
+  }
+
+  private static byte[] storedKey(int table, Name apex, long storedSequence) {
+    return key(table, apex).u64(storedSequence).toBytes();
   }
 }

@@ -60,10 +60,12 @@ public final class HistoryRescue {
     byte[] key = History.key(History.EXTENTS, zone.apex()).toBytes();
     Extent extent = new Extent();
     extent.oldest = zone.head().sequence();
-    extent.staged = Extent.decode(requireNonNull(fresh.get(key))).staged;
+    Extent old = Extent.decode(requireNonNull(fresh.get(key)));
+    extent.staged = old.staged;
+    extent.shift = old.shift;
     fresh.put(key, extent.encode());
     for (int index = 0; index < extent.staged; index++) {
-      byte[] piece = History.pieceKey(zone.apex(), extent.oldest + 1, index);
+      byte[] piece = History.pieceKey(zone.apex(), extent.stored(extent.oldest + 1), index);
       fresh.put(piece, requireNonNull(damaged.get(piece)));
     }
   }

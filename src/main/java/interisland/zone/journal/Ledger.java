@@ -134,7 +134,10 @@ public interface Ledger {
    */
   void goOn(Copy copy, ZoneInfo info, Head head);
 
-  /** Gives a whole zone another origin's head for the same version. Its history goes on. */
+  /**
+   * Gives a whole zone another origin's head for the same version. Its history goes on, and is
+   * renumbered to end at that head.
+   */
   void passTo(Name apex, ZoneInfo info, Head head);
 
   /**

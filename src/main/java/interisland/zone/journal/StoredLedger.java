@@ -143,6 +143,10 @@ public final class StoredLedger implements Ledger {
   @Override
   public void passTo(Name apex, ZoneInfo info, Head head) {
     unstage(apex);
+    long by = head.sequence() - whole(apex).head().sequence();
+    if (by != 0) {
+      history.renumber(apex, by);
+    }
     zones.advance(apex, requireNonNull(whole(apex).soa()), head);
     zones.setInfo(apex, info);
   }

@@ -22,9 +22,25 @@ public final class Undo {
   private final Consumer<Rr> earlier;
   private final Set<Long> edited = new HashSet<>();
 
-  /** The consumer is given each record of the earlier version but its SOA. */
+  private final int room;
+
+  /** This pass is about the records whose hashes are from the one to the other. */
+  private long least = Long.MIN_VALUE;
+
+  private long greatest = Long.MAX_VALUE;
+
+  /** The consumer is given each record of the earlier version but its SOA. One pass is enough. */
   public Undo(Consumer<Rr> earlier) {
+    this(earlier, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Keeps at most so many hashes, and leaves the other records to {@linkplain #beginNextPass later
+   * passes}. The consumer may then be given a record twice.
+   */
+  public Undo(Consumer<Rr> earlier, int room) {
     this.earlier = earlier;
+    this.room = room;
   }
 
   /** A hash of a record that leaves out its TTL and its letter case. */
@@ -36,7 +52,12 @@ public final class Undo {
 
   /** Takes each edit in turn, oldest first. Returns whether it is that record's first. */
   public boolean edit(Rr record, boolean deleted) {
-    boolean first = edited.add(hash(record));
+    long hash = hash(record);
+    boolean first = isInPass(hash) && edited.add(hash);
+    if (edited.size() > room) {
+      greatest = least + ((greatest - least) >>> 1);
+      edited.removeIf(each -> !isInPass(each));
+    }
     if (first && deleted) {
       earlier.accept(record);
     }
@@ -46,7 +67,27 @@ public final class Undo {
   /** Takes the version that the edits led to. */
   public void finish(Zone later) {
     for (Name name : later.names()) {
-      later.at(name).stream().filter(record -> !edited.contains(hash(record))).forEach(earlier);
+      later.at(name).stream().filter(record -> isUnedited(hash(record))).forEach(earlier);
     }
+  }
+
+  /** Returns false if no records are left. Otherwise the edits and the version must come again. */
+  public boolean beginNextPass() {
+    if (greatest == Long.MAX_VALUE) {
+      return false;
+    }
+    long width = greatest - least;
+    least = greatest + 1;
+    greatest = least + width;
+    edited.clear();
+    return true;
+  }
+
+  private boolean isUnedited(long hash) {
+    return isInPass(hash) && !edited.contains(hash);
+  }
+
+  private boolean isInPass(long hash) {
+    return least <= hash && hash <= greatest;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.trust.CheapCurves;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A zone's new island makes the copy of its first version from the history, if it has to. */
@@ -48,6 +49,25 @@ class FirstCopyTest extends AbsentSubscriber {
     luna.change(FARM, List.of(gone, brief), back);
     luna.edit(FARM, 200, 20, 250);
     assertThat(luna.ledger.history(APEX, 2, 1).getFirst().pieces()).isPositive();
+
+    retireLunasKey();
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void soAreMoreEditsThanOnePassHasRoomFor() {
+    startAndCutMarsOff();
+    String[] old =
+        IntStream.range(0, 50)
+            .mapToObj(i -> "a" + i + ".farm.earth. 60 IN TXT old")
+            .toArray(String[]::new);
+    earth.change(FARM, List.of(), old);
+    move(earth, luna);
+    luna.change(FARM, List.of(old));
+    for (int i = 0; i < 30; i++) {
+      luna.edit(FARM, 1, 10_000, 1);
+    }
 
     retireLunasKey();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.codec.Cbor;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Directory;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
@@ -407,12 +408,14 @@ class PartingTest extends AbsentSubscriber {
             .mapToObj(
                 i ->
                     new FollowerTable.Followed(
-                        Name.of("z" + i + "." + FARM), i, null, islands.subList(i % 7, 1000)))
+                        Name.of("z" + i + "." + FARM), i, null, islands.subList(i % 7, 1000), null))
             .toList();
 
     byte[] papers =
-        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null).toBytes();
+        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null, false)
+            .toBytes();
 
+    assertThat(papers).hasSizeLessThanOrEqualTo(Directory.MAX_PAPERS_BYTES);
     assertThat(Papers.read(papers).followed().all()).isEqualTo(zones);
   }
 
@@ -647,9 +650,11 @@ class PartingTest extends AbsentSubscriber {
             true,
             earlier.hidden(),
             earlier.apexes(),
-            FollowerTable.of(List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars")))),
+            FollowerTable.of(
+                List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars"), null))),
             List.of(new ZoneSettings(APEX, 8000, true, true)),
-            List.of(APEX));
+            List.of(APEX),
+            true);
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.Directory;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Title;
@@ -59,13 +60,15 @@ public record Giving(Context context, Registry registry) {
   /**
    * Whether this island may sign the suffix over now. An island that may have forgotten orders
    * about those names has nothing sure to hand over. Nor has one whose primary has yet to confirm a
-   * zone. A taker that runs 0.5 would keep nothing for the zones' subscribers.
+   * zone, or that awaits the suffix's own papers. A taker that runs 0.5 would keep nothing for the
+   * zones' subscribers.
    */
   private boolean isReady(Title title) {
     String taker = requireNonNull(title.newestOffer()).taker();
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
         && !context.transport().isOutdated(taker)
+        && !registry.tenures.isClosedForPapers(title.suffix())
         && isSureOf(title.suffix());
   }
 
@@ -110,13 +113,23 @@ public record Giving(Context context, Registry registry) {
       context.directory().convey(deed, new byte[0]);
     } else if (deed != null) {
       List<Zone> leaving = currentZones(goesWith(deed.suffix()));
-      context.directory().convey(deed, papers(deed.suffix(), hiding));
+      convey(deed, papers(deed.suffix(), hiding));
       leaving.forEach(zone -> registry.tenures.handOver(zone.apex(), deed));
     }
     return deed != null;
   }
 
-  private byte[] papers(Name suffix, Hiding hiding) {
+  private void convey(Deed deed, Papers papers) {
+    byte[] whole = papers.toBytes();
+    if (whole.length <= Directory.MAX_PAPERS_BYTES) {
+      context.directory().convey(deed, whole);
+    } else {
+      context.directory().convey(deed, papers.toAbridgedBytes(deed.suffix()));
+      new LongPapers(context, registry.tenures).send(deed, whole);
+    }
+  }
+
+  private Papers papers(Name suffix, Hiding hiding) {
     Predicate<Name> goes = goesWith(suffix);
     OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
     SortedMap<Name, Papers.@Nullable Promise> promises = new TreeMap<>();
@@ -150,19 +163,15 @@ public record Giving(Context context, Registry registry) {
     List<Papers.Apex> apexes = new ArrayList<>();
     promises.forEach(
         (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
-    byte[] papers =
-        new Papers(
-                context.suffixes().awaitsPublish(suffix)
-                    || context.suffixes().closed().stream().anyMatch(goes),
-                hiding.patternsWithin(suffix).stream()
-                    .filter(each -> goes.test(each.base()))
-                    .toList(),
-                apexes,
-                followed(serials, apexes),
-                settings(goes),
-                promises.keySet().stream().filter(this::isOverlapped).toList())
-            .toBytes();
-    return papers != null ? papers : requireNonNull(Papers.unknown(suffix).toBytes());
+    return new Papers(
+        context.suffixes().awaitsPublish(suffix)
+            || context.suffixes().closed().stream().anyMatch(goes),
+        hiding.patternsWithin(suffix).stream().filter(each -> goes.test(each.base())).toList(),
+        apexes,
+        followed(serials, apexes),
+        settings(goes),
+        promises.keySet().stream().filter(this::isOverlapped).toList(),
+        false);
   }
 
   /**
@@ -206,7 +215,12 @@ public record Giving(Context context, Registry registry) {
       // Islands that subscribe later rely on the sequence too, if the zone comes back here.
       if (apex.promise() != null && (sequence > 0 || !islands.isEmpty())) {
         followed.add(
-            new FollowerTable.Followed(apex.name(), sequence, strand(apex.name()), islands));
+            new FollowerTable.Followed(
+                apex.name(),
+                sequence,
+                strand(apex.name()),
+                islands,
+                registry.own().followers.giversSerial(apex.name())));
       }
     }
     return FollowerTable.of(followed);

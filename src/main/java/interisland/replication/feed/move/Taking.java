@@ -28,6 +28,8 @@ import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.Listing;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.List;
@@ -50,10 +52,12 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     Deeds before = tenures.deeds();
     Deeds after = registry.topology().deeds();
     boolean founding = tenures.isUnfounded();
-    if (!tenures.adopt(after) && !context.directory().hasPapers()) {
+    boolean changed = tenures.adopt(after);
+    Map<Deed, byte[]> papers = new LongPapers(context, tenures).take();
+    if (!changed && papers.isEmpty() && !context.directory().hasPapers()) {
       return false;
     }
-    Map<Deed, byte[]> papers = context.directory().takePapers();
+    context.directory().takePapers().forEach(papers::putIfAbsent);
     if (!founding) {
       outdateLostZones(before, after);
     }
@@ -118,12 +122,16 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       Deed taken = papers != null && old != null ? old : deed;
       new UnseenSerials(context.store()).gained(suffix, taken);
     }
-    if (papers != null) {
+    // Abridged papers add nothing to whole ones that overtook them.
+    if (papers != null && (!papers.abridged() || gained || tenures.awaitsPapers(suffix))) {
       // An island that was formed from an export has had the deed without knowing what it promised.
       boolean unchecked = !gained && tenures.awaitsPapers(suffix);
       boolean open = inherit(suffix, papers, gained);
       if (gained || (unchecked && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix))) {
-        suffixes.arrived(suffix, !open);
+        suffixes.arrived(suffix, !open || papers.abridged());
+      }
+      if (unchecked) {
+        endWaitForUnknownZone(suffix);
       }
       Map<Name, ZoneSettings> settings = new HashMap<>();
       Objects.requireNonNullElse(papers.settings(), List.<ZoneSettings>of()).stream()
@@ -142,16 +150,13 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       dropUnnamedFollowers(deed, followed);
       followed.stream()
           .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
-          .forEach(this::expectFollowers);
-      papers.apexes().stream()
-          .filter(apex -> apex.ceiling() != null && tenures.awaited().containsKey(apex.name()))
-          .forEach(
-              apex ->
-                  registry
-                      .own()
-                      .followers
-                      .noteGiversSerial(apex.name(), requireNonNull(apex.ceiling()).serial()));
-      tenures.endWaitForPapers(suffix);
+          .forEach(each -> expectFollowers(each, unchecked));
+      noteGiversSerials(papers, followed);
+      if (papers.abridged()) {
+        tenures.awaitPapers(suffix);
+      } else {
+        tenures.endWaitForPapers(suffix);
+      }
     } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
       suffixes.arrived(suffix, true);
       if (!deed.giver().equals(Deed.NOBODY)) {
@@ -161,6 +166,37 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         await(Papers.unknown(suffix).apexes().getFirst(), null, false);
       }
     }
+  }
+
+  /** Without papers, any zone was awaited at the suffix. They now say which zones are. */
+  private void endWaitForUnknownZone(Name suffix) {
+    Papers.Promise promise = registry.tenures.awaited().get(suffix);
+    if (promise != null && promise.isPartOfZoneAt(Deed.NOBODY)) {
+      registry.tenures.endWait(suffix);
+    }
+  }
+
+  /** A ceiling has the serial that was last listed, unless the giver never listed the zone. */
+  private void noteGiversSerials(Papers papers, List<FollowerTable.Followed> followed) {
+    Map<Name, Integer> serials = new HashMap<>();
+    papers.apexes().stream()
+        .filter(apex -> apex.ceiling() != null)
+        .forEach(apex -> serials.put(apex.name(), requireNonNull(apex.ceiling()).serial()));
+    followed.stream()
+        .filter(zone -> zone.serial() != null)
+        .forEach(zone -> serials.put(zone.apex(), zone.serial()));
+    Followers followers = registry.own().followers;
+    serials.forEach(
+        (apex, serial) -> {
+          if (!isListed(apex)) {
+            followers.noteGiversSerial(apex, serial);
+          }
+        });
+  }
+
+  private boolean isListed(Name apex) {
+    Listing listing = registry.own().catalog.get(apex);
+    return listing != null && !listing.hasMoved();
   }
 
   /** Whether a rebuilt island has a zone's names in the zone above, which had none at the move. */
@@ -199,8 +235,15 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     }
   }
 
-  /** Has a zone go on from the giver's last version, for the islands that held it whole. */
-  private void expectFollowers(FollowerTable.Followed zone) {
+  /**
+   * Has a zone go on from the giver's last version, for the islands that held it whole.
+   *
+   * @param late whether the papers have come after the deed, so that the zone may be here already
+   */
+  private void expectFollowers(FollowerTable.Followed zone, boolean late) {
+    if (zone.sequence() < 0 || zone.sequence() >= Catalog.MAX_NUMBER / 2) {
+      return;
+    }
     Name apex = zone.apex();
     Followers followers = registry.own().followers;
     List<String> islands =
@@ -211,10 +254,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
                     !context.island().equals(key)
                         && (Unreported.of(key) != null || registry.topology().isIsland(key)))
             .toList();
-    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
-    if (registry.tenures.awaited().containsKey(apex)
-        && zone.sequence() >= 0
-        && zone.sequence() < Catalog.MAX_NUMBER / 2) {
+    Zone added = context.zone(apex);
+    if (registry.tenures.awaited().containsKey(apex)) {
       OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
       serials.inheritSequence(apex, zone.sequence());
       Tails.Tail tail = registry.own().tails.all().get(apex);
@@ -222,10 +263,32 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         serials.expectBack(apex, tail.head()); // 0.6 noted that nowhere else
       }
       followers.set(apex, Cursor.NONE, islands, zone.strand());
-    } else if (start != null && !context.suffixes().isClosed(apex)) {
+    } else if (late
+        && added != null
+        && added.whole()
+        && registry.tenures.isCurrent(added)
+        && !isListed(apex)) {
+      goOnFrom(zone, added, islands);
+    }
+  }
+
+  /** Renumbers a zone that was added ahead of its papers, and that no other island has seen. */
+  private void goOnFrom(FollowerTable.Followed given, Zone added, List<String> islands) {
+    Name apex = added.apex();
+    Followers followers = registry.own().followers;
+    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
+    long first = start != null ? start.sequence() : context.ledger().oldestSequence(apex);
+    Head head = added.head();
+    context
+        .ledger()
+        .passTo(apex, added.info(), head.at(head.sequence() - first + given.sequence()));
+    registry.tenures.unopened.renumber(apex, given.sequence());
+    if (start != null && !context.suffixes().isClosed(apex)) {
       followers.set(
-          apex, start.sequence(), islands, Strand.entering(zone.strand(), start.digest()));
+          apex, given.sequence(), islands, Strand.entering(given.strand(), start.digest()));
       followers.noteFirstAt(apex, OptionalLong.of(start.time()));
+    } else {
+      followers.set(apex, Cursor.NONE, islands, given.strand());
     }
   }
 

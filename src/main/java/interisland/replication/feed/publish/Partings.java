@@ -57,6 +57,19 @@ public record Partings(Context context, Registry registry) {
   /** What a part of a tail costs beside its bytes. See {@link Transport#WORK_A_COMMAND}. */
   private static final int PART_WORK = 256;
 
+  /** Moves a zone that is to be listed ahead of its papers past all of its giver's sequences. */
+  Zone numberedForListing(Zone zone) {
+    Name apex = zone.apex();
+    if (!registry.tenures.isAheadOfPapers(apex)) {
+      return zone;
+    }
+    long least = Strand.sequenceWithoutPapers(requireNonNull(registry.tenures.deeds().of(apex)));
+    if (zone.head().sequence() < least) {
+      context.ledger().passTo(apex, zone.info(), zone.head().at(least));
+    }
+    return requireNonNull(context.zone(apex));
+  }
+
   /** Call it before our own list takes a change, while the subscribers' places are still known. */
   void beforeListing(Catalog.Change change) {
     Feed own = registry.own();
@@ -102,11 +115,13 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
-  /** The histories of our own zones have ended. That of a zone which had moved away goes on. */
+  /** The histories of our own zones have ended. Those of moved and awaited zones go on. */
   private void restored() {
     Feed own = registry.own();
     for (Name apex : own.followers.zones()) {
-      own.followers.of(apex).forEach(island -> dropFollower(apex, island));
+      if (!registry.tenures.awaited().containsKey(apex)) {
+        own.followers.of(apex).forEach(island -> dropFollower(apex, island));
+      }
     }
     for (var tail : new TreeMap<>(own.tails.all()).entrySet()) {
       if (tail.getValue().taker() == null || isOurs(tail.getKey())) {
@@ -157,10 +172,11 @@ public record Partings(Context context, Registry registry) {
       return;
     }
     Head start = context.ledger().headAt(apex, from);
-    if (from > old.last() && !Arrays.equals(start.digest(), old.head().digest())) {
+    boolean unchanged = Arrays.equals(start.digest(), old.head().digest());
+    if (from > old.last() && !unchanged) {
       tails.noteBreak(apex, taker);
-    } else if (!start.equals(old.head())) {
-      dropTail(apex); // the zone came back ahead of its papers, and is numbered afresh
+    } else if (from < old.last() || !unchanged) {
+      dropTail(apex); // the zone came back as another file
     }
   }
 
@@ -402,7 +418,8 @@ public record Partings(Context context, Registry registry) {
 
       if (part.isEnd()) {
         tails.endSending(apex, island);
-        if (part.onward() != null && part.after() < requireNonNull(tails.all().get(apex)).last()) {
+        if ((part.onward() != null || part.before() != null)
+            && part.after() < requireNonNull(tails.all().get(apex)).last()) {
           tails.noteSent(apex, island, Tails.Sent.UNASKED); // it will be sent back for the rest
         }
       } else {
@@ -428,7 +445,7 @@ public record Partings(Context context, Registry registry) {
       return TailPart.end(
           apex, at, new TailPart.Onward(next, requireNonNull(registry.feeds.get(next)).epoch()));
     }
-    return new TailSteps(context).next(apex, sent);
+    return new TailSteps(context).next(apex, sent, tail.head());
   }
 
   /** The sequence that a tail leads to, with those that the zone's later origins keep. */

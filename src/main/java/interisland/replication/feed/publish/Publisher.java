@@ -279,6 +279,7 @@ public final class Publisher {
       }
       Zone zone = ownZone(apex);
       if (zone != null) {
+        zone = partings.get().numberedForListing(zone);
         listed.add(listing(own.ownList.newZoneId(), zone));
       } else if (needsMark(apex)) {
         long id = own.ownList.newZoneId();

@@ -3,7 +3,6 @@ package interisland.replication.feed.publish;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
-import interisland.origin.zones.HeapShare;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -22,13 +21,15 @@ import java.util.function.BooleanSupplier;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // every failure reaches the result
 final class Rewinding {
+  /** These take 16 MB of the heap. More edits take more passes over the history. */
+  private static final int EDITS_A_PASS = 250_000;
+
   private final Context context;
   private final Zone later;
   private final Head goal;
   private final BooleanSupplier isWanted;
   private final ZoneEditor.Builder builder;
   private final Undo undo;
-  private final HeapShare.Lease heap = new HeapShare().lease();
   private final CompletableFuture<Zone> result = new CompletableFuture<>();
 
   /** All transactions up to this sequence have been read, and so many pieces of the next. */
@@ -45,13 +46,13 @@ final class Rewinding {
     this.goal = goal;
     this.isWanted = isWanted;
     builder = context.editor().newBuilder(later.apex());
-    undo = new Undo(builder::add);
+    undo = new Undo(builder::add, EDITS_A_PASS);
     sequence = goal.sequence();
   }
 
   /**
-   * Fails with a refusal if the history goes meanwhile, if the edits are too many for the heap, or
-   * if the result does not have the goal's digest.
+   * Fails with a refusal if the history goes meanwhile, or if the result does not have the goal's
+   * digest.
    */
   CompletableFuture<Zone> run() {
     builder.add(next().getFirst().soaBefore());
@@ -61,13 +62,22 @@ final class Rewinding {
 
   private void proceed() {
     if (sequence == later.head().sequence()) {
-      inBackground(() -> result.complete(finish()), () -> {});
+      inBackground(() -> undo.finish(later), this::endPass);
     } else if (!isWanted.getAsBoolean()
         || sequence < context.ledger().oldestSequence(later.apex())) {
       result.completeExceptionally(new Refusal(Refusal.Reason.NOT_FOUND, "its history has gone"));
     } else {
       List<Step> steps = read();
       inBackground(() -> steps.forEach(this::undo), this::proceed);
+    }
+  }
+
+  private void endPass() {
+    if (undo.beginNextPass()) {
+      sequence = goal.sequence();
+      proceed();
+    } else {
+      inBackground(() -> result.complete(finish()), () -> {});
     }
   }
 
@@ -88,16 +98,11 @@ final class Rewinding {
   }
 
   private void undo(Step step) {
-    step.deletes().forEach(record -> hold(undo.edit(record, true)));
-    step.adds().forEach(record -> hold(undo.edit(record, false)));
-  }
-
-  private void hold(boolean isNewRecord) {
-    heap.hold(isNewRecord ? Undo.BYTES_A_RECORD : 0);
+    step.deletes().forEach(record -> undo.edit(record, true));
+    step.adds().forEach(record -> undo.edit(record, false));
   }
 
   private Zone finish() {
-    undo.finish(later);
     Ledger.Copy copy = Ledger.Copy.of(builder.finish());
     if (!Arrays.equals(copy.digest(), goal.digest())) {
       throw new Refusal(Refusal.Reason.CONFLICT, "its history does not lead back to that digest");

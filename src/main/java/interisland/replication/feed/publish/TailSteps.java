@@ -12,6 +12,7 @@ import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.TailPart;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.delta.DeltaCodec;
 import interisland.zone.journal.Ledger;
@@ -72,8 +73,11 @@ record TailSteps(Context context) {
     }
   }
 
-  /** The part that follows what was sent, or the end if none does. */
-  TailPart next(Name apex, Tails.Sent sent) {
+  /**
+   * The part that follows what was sent, or the end if none does. An end before a gap names the
+   * version after it, as only the numbers may differ.
+   */
+  TailPart next(Name apex, Tails.Sent sent, Head last) {
     long after = sent.sequence();
     List<Page.Row> found =
         Page.read(
@@ -83,8 +87,11 @@ record TailSteps(Context context) {
                 1)
             .rows();
     Row row = found.isEmpty() ? null : Cbor.decode(found.getFirst().value(), Row.class);
-    if (row == null || row.after() > after) {
-      return TailPart.end(apex, after, null);
+    if (row == null) {
+      return TailPart.gap(
+          apex, after, last.sequence() > after ? new TailPart.Version(last, 0) : null);
+    } else if (row.after() > after) {
+      return TailPart.gap(apex, after, row.before());
     }
     List<DeltaCodec.Scripted> steps =
         row.scripts().stream()

@@ -9,6 +9,7 @@ import interisland.federation.Deeds;
 import interisland.federation.Title;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.state.Carried;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Cursor;
@@ -197,9 +198,10 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     long first = firstCopy(holder, apex);
     Carried carried = requireNonNull(feed.forks.carried(apex));
     Carried now = carried.heldBy(holder.origin, deed.since());
-    if (first == sequence) {
+    if (first == sequence || beganWithoutPapers(holder, deed, zone)) {
+      context.ledger().passTo(apex, zone.info(), zone.head().at(first));
       feed.forks.carry(apex, now);
-      pass(feed, zone, holder, listing.shape().epoch());
+      pass(feed, requireNonNull(context.zone(apex)), holder, listing.shape().epoch());
       replicas.showCarried(holder, apex);
       return true;
     }
@@ -216,6 +218,14 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     feed.forks.carry(apex, now.asking(next.origin));
     drainAt(feed, zone, next, epochAt(next, feed, zone));
     return true;
+  }
+
+  /** Whether the holder began with the replica's version, though it did not know its sequence. */
+  private static boolean beganWithoutPapers(Feed holder, Deed deed, Zone zone) {
+    Long began = holder.heartbeat.resumptions().strands().get(zone.apex());
+    return firstCopy(holder, zone.apex()) == Strand.sequenceWithoutPapers(deed)
+        && began != null
+        && began == Control.Version.checkOf(zone.head().digest());
   }
 
   /**

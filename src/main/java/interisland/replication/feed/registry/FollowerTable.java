@@ -15,12 +15,26 @@ import org.jspecify.annotations.Nullable;
  * each zone.
  */
 public record FollowerTable(List<String> islands, List<Row> zones) {
-  /** A zone's last sequence, and the islands that are to go on from it. */
-  public record Followed(Name apex, long sequence, @Nullable Strand strand, List<String> islands) {}
+  /**
+   * A zone's last sequence, and the islands that are to go on from it.
+   *
+   * @param serial of the version that its strand has reached, if an earlier holder listed that
+   */
+  public record Followed(
+      Name apex,
+      long sequence,
+      @Nullable Strand strand,
+      List<String> islands,
+      @Nullable Integer serial) {}
 
   /** A {@link Followed} as it is written. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Row(Name apex, long sequence, @Nullable Strand strand, byte[] islands) {}
+  public record Row(
+      Name apex,
+      long sequence,
+      @Nullable Strand strand,
+      byte[] islands,
+      @Nullable Integer serial) {}
 
   public static FollowerTable of(List<Followed> followed) {
     Map<String, Integer> places = new LinkedHashMap<>();
@@ -28,21 +42,21 @@ public record FollowerTable(List<String> islands, List<Row> zones) {
     for (Followed zone : followed) {
       BitSet bits = new BitSet();
       zone.islands.forEach(island -> bits.set(places.computeIfAbsent(island, _ -> places.size())));
-      rows.add(new Row(zone.apex, zone.sequence, zone.strand, bits.toByteArray()));
+      rows.add(new Row(zone.apex, zone.sequence, zone.strand, bits.toByteArray(), zone.serial));
     }
     return new FollowerTable(List.copyOf(places.keySet()), rows);
   }
 
   public List<Followed> all() {
     return zones.stream()
-        .map(row -> new Followed(row.apex, row.sequence, row.strand, named(row)))
+        .map(row -> new Followed(row.apex, row.sequence, row.strand, named(row), row.serial))
         .toList();
   }
 
-  /** The table without the zones that have no followers, or null if there are none such. */
-  @Nullable FollowerTable shortened() {
-    List<Row> rows = zones.stream().filter(row -> row.islands.length > 0).toList();
-    return rows.size() < zones.size() ? new FollowerTable(islands, rows) : null;
+  /** The table without the zones that have no followers. */
+  FollowerTable shortened() {
+    return new FollowerTable(
+        islands, zones.stream().filter(row -> row.islands.length > 0).toList());
   }
 
   private List<String> named(Row row) {

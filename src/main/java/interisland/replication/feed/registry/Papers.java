@@ -15,6 +15,7 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings those of the zones that have unusual ones. The papers of 0.5.0 give null
  * @param overlapped the zones at whose apex a zone above has a name too. The papers of 0.5.0 give
  *     null
+ * @param abridged whether they were too long for the deed, so that the whole papers follow
  */
 public record Papers(
     boolean closed,
@@ -34,9 +36,11 @@ public record Papers(
     List<Apex> apexes,
     @Nullable FollowerTable followed,
     @Nullable List<ZoneSettings> settings,
-    @Nullable List<Name> overlapped) {
+    @Nullable List<Name> overlapped,
+    boolean abridged) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
+  private static final int LONG_PADDING = 1 << 20;
 
   /**
    * A zone's last version.
@@ -77,7 +81,7 @@ public record Papers(
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-    this(closed, hidden, apexes, null, null, null);
+    this(closed, hidden, apexes, null, null, null, false);
   }
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
@@ -103,19 +107,35 @@ public record Papers(
     return Arrays.copyOf(digest, Math.min(digest.length, DIGEST_BYTES));
   }
 
-  /** The padded bytes, or null if the papers are too long for a deed. */
-  public byte @Nullable [] toBytes() {
+  /** The padded bytes of the whole papers. A deed may not have room for them. */
+  public byte[] toBytes() {
     byte[] plain = new ByteWriter().sized(Cbor.encode(this)).toBytes();
-    if (plain.length > Directory.MAX_PAPERS_BYTES && followed != null) {
-      return new Papers(closed, hidden, apexes, followed.shortened(), settings, overlapped)
-          .toBytes();
-    }
-    if (plain.length > Directory.MAX_PAPERS_BYTES && settings != null) {
-      return new Papers(closed, hidden, apexes).toBytes();
-    }
-    return plain.length > Directory.MAX_PAPERS_BYTES
-        ? null
-        : Arrays.copyOf(plain, Math.max(LEAST_BYTES, Integer.highestOneBit(plain.length - 1) << 1));
+    return Arrays.copyOf(
+        plain,
+        plain.length > Directory.MAX_PAPERS_BYTES
+            ? Math.ceilDiv(plain.length, LONG_PADDING) * LONG_PADDING
+            : Math.max(LEAST_BYTES, Integer.highestOneBit(plain.length - 1) << 1));
+  }
+
+  /** As much as a deed has room for. An island of 0.6 gets no more. */
+  public byte[] toAbridgedBytes(Name suffix) {
+    Papers unknown = unknown(suffix);
+    return Stream.of(
+            new Papers(
+                closed,
+                hidden,
+                apexes,
+                followed == null ? null : followed.shortened(),
+                settings,
+                overlapped,
+                true),
+            new Papers(closed, hidden, apexes, null, settings, overlapped, true),
+            new Papers(closed, hidden, apexes, null, null, null, true),
+            new Papers(unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true))
+        .map(Papers::toBytes)
+        .filter(bytes -> bytes.length <= Directory.MAX_PAPERS_BYTES)
+        .findFirst()
+        .orElseThrow();
   }
 
   public static Papers read(byte[] padded) {

@@ -41,6 +41,9 @@ public final class Tenures {
   /** A fleet has many deeds, so they have a row of their own, from the founding on. */
   private record Adopted(List<Deed> deeds) {}
 
+  /** An island that has sent papers, and the generation of the deed that they are for. */
+  public record Sender(String island, long generation) {}
+
   /** All that is stored, but for the deeds. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   public static final class State {
@@ -75,7 +78,13 @@ public final class Tenures {
     /** Our suffixes whose deeds have come ahead of their papers. */
     SortedSet<Name> papersDue = new TreeSet<>();
 
-    /** Those of them that the island may have held in a life before it was rebuilt. */
+    /** The suffixes whose long papers have come, and have yet to be read. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Name, Sender> longPapers = new TreeMap<>();
+
+    /**
+     * Our suffixes with papers due that the island may have held in a life before it was rebuilt.
+     */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> heldBefore = new TreeSet<>();
 
@@ -262,6 +271,14 @@ public final class Tenures {
    */
   public boolean isAheadOfPapers(Name apex) {
     return state.addedAs.containsKey(apex) && !wasHeldBefore(apex);
+  }
+
+  /** Whether the suffix is closed only because its papers are on their way. */
+  public boolean isClosedForPapers(Name suffix) {
+    return awaitsPapers(suffix)
+        && !wasHeldBefore(suffix)
+        && !context.suffixes().wasRestored()
+        && context.suffixes().awaitsPublish(suffix);
   }
 
   /**

@@ -25,6 +25,10 @@ public final class UnopenedZones {
     starts.put(zone.apex(), new Start(zone.head().sequence(), zone.head().digest(), time));
   }
 
+  public void renumber(Name apex, long sequence) {
+    starts.computeIfPresent(apex, (_, old) -> new Start(sequence, old.digest, old.time));
+  }
+
   public @Nullable Start start(Name apex) {
     return starts.get(apex);
   }

@@ -21,7 +21,8 @@ public final class Followers {
    * @param first the sequence at which the zone was listed, or {@link Cursor#NONE} while it is not
    * @param strand null if the zone has yet to be listed, and nothing is known of its past
    * @param firstAt see {@link #firstAt}. It is null in a row of 0.6, which gives the start of time
-   * @param giversSerial the zone's last serial at the island that gave it, until it is listed here
+   * @param giversSerial the serial at which an earlier holder last listed the zone, until it is
+   *     listed here
    */
   public record Waiting(
       long first,

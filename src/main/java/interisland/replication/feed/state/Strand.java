@@ -1,6 +1,7 @@
 package interisland.replication.feed.state;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import interisland.federation.Deed;
 import interisland.replication.feed.wire.Control;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Strand(long began, long reached) {
+  /**
+   * The sequence at which an island lists a zone if it has yet to learn where the giver's ended. It
+   * is far beyond that, so sequences still rise along a strand: a deed's generation is a time.
+   */
+  public static long sequenceWithoutPapers(Deed deed) {
+    return Math.clamp(deed.since(), 0, 1L << 42) << 4;
+  }
+
   /** The strand of a zone that is listed with this digest. */
   public static Strand entering(@Nullable Strand before, byte[] digest) {
     long version = Control.Version.checkOf(digest);

@@ -73,8 +73,13 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     if (zone == null || zone.head().sequence() != part.after()) {
       return;
     }
+    TailPart.Version before = part.before();
     if (part.isEnd()) {
       context.spendOnZones(1);
+      if (before != null && takeUp(zone, before)) {
+        feed.inquiries.resetTails(); // the rest is asked for under the sender's numbers
+        return;
+      }
       if (!passOn(feed, zone, part.onward())
           && !carrying().park(feed, part.apex(), feed.catalog.get(part.apex()))) {
         release(feed, part.apex());
@@ -88,9 +93,8 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     }
     Listing last = feed.forks.lastListing(part.apex());
     boolean passedOn = last.id() == Control.Place.UNLISTED || feed.forks.isCarried(part.apex());
-    TailPart.Version before = part.before();
-    if (passedOn && before != null) {
-      takeUp(zone, before);
+    if (before != null && !before.head().equals(zone.head())) {
+      var _ = takeUp(zone, before);
     }
     if (apply(part)) {
       return;
@@ -104,20 +108,24 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
   }
 
   /**
-   * Gives a replica that was passed on the version that the sender's tail follows, if that has the
-   * same records. The sender may have been restored since, have gone on from the head of an earlier
-   * stay, or have begun at a later serial.
+   * Gives a replica the version that the sender's tail follows, if that has the same records. The
+   * sender may have been restored since, have gone on from the head of an earlier stay, or have
+   * begun at a later serial or sequence. Returns whether it did.
    */
-  private void takeUp(Zone zone, TailPart.Version version) {
+  private boolean takeUp(Zone zone, TailPart.Version version) {
     Head head = version.head();
     if (Arrays.equals(head.digest(), zone.head().digest())) {
       context.ledger().passTo(zone.apex(), zone.info(), head);
-    } else if (Serials.isNewer(version.serial(), Serials.of(requireNonNull(zone.soa())))) {
+      return true;
+    }
+    if (Serials.isNewer(version.serial(), Serials.of(requireNonNull(zone.soa())))) {
       Ledger.Copy leapt = new Ledger.Copy(zone, zone.head().digest()).withSerial(version.serial());
       if (Arrays.equals(head.digest(), leapt.digest())) {
         context.ledger().install(leapt, zone.info(), head);
+        return true;
       }
     }
+    return false;
   }
 
   /**

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
   static final int MAX_PLACES = 2000;
+  private static final int MAX_PAPERS_PARTS = 2000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
   private static final int OPEN = 0;
@@ -53,6 +54,7 @@ public record Control(String origin, long session, Body body) {
   private static final int SERVED = 45;
   private static final int ASK_NEEDED = 56;
   private static final int NEEDED = 57;
+  private static final int PAPERS_PART = 70;
 
   public sealed interface Body {}
 
@@ -190,6 +192,10 @@ public record Control(String origin, long session, Body body) {
    * @param lack one example, or null if no island needs a tail
    */
   public record Needed(long deeds, @Nullable Lack lack) implements Body {}
+
+  /** From a suffix's giver, in no session: part of the sealed papers that its deed abridged. */
+  public record PapersPart(Name suffix, long generation, int index, int count, byte[] bytes)
+      implements Body {}
 
   /** An island that may lack transactions which a zone had before it moved. */
   public record Lack(Name apex, String island) {}
@@ -376,6 +382,14 @@ public record Control(String origin, long session, Body body) {
           table.sized(lack.apex().wire()).text(lack.island());
         }
       }
+      case PapersPart part ->
+          table
+              .u8(PAPERS_PART)
+              .sized(part.suffix().wire())
+              .varint(part.generation())
+              .varint(part.index())
+              .varint(part.count())
+              .sized(part.bytes());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -466,6 +480,13 @@ public record Control(String origin, long session, Body body) {
       case NEEDED ->
           new Needed(
               in.u64(), in.u8() == 0 ? null : new Lack(Name.fromWire(in.sized()), in.text()));
+      case PAPERS_PART ->
+          new PapersPart(
+              Name.fromWire(in.sized()),
+              in.varint(),
+              in.count(MAX_PAPERS_PARTS),
+              in.count(MAX_PAPERS_PARTS),
+              in.sized());
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();

@@ -43,6 +43,7 @@ public enum FeedTable {
   FORMER_HOLDERS(83),
   UNTOLD_ENDS(86),
   DISMISSALS(87),
+  LONG_PAPERS(88),
   REPLY_TIMES(90),
   NAME_ROOM(97),
   TAIL_STEPS(Keyspace.FILED + 21),

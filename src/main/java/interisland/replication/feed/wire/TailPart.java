@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param chain the zone's hash chain after the transactions
  * @param encoded empty in the message that ends the tail
  * @param onward only in that message
- * @param before the sender's version at {@code after}, in the first part of a stored stretch
+ * @param before the sender's version at {@code after}, in the first part of a stored stretch. In an
+ *     end, the later version from which the sender could go on
  */
 public record TailPart(
     Name apex,
@@ -43,6 +44,10 @@ public record TailPart(
     return new TailPart(apex, after, 0, 0, new byte[0], new byte[0], onward, null);
   }
 
+  public static TailPart gap(Name apex, long after, @Nullable Version next) {
+    return new TailPart(apex, after, 0, 0, new byte[0], new byte[0], null, next);
+  }
+
   public boolean isEnd() {
     return encoded.length == 0;
   }
@@ -63,6 +68,9 @@ public record TailPart(
       // An island of 0.6 reads the first two fields as an onward origin, which it ignores here.
       Head head = before.head;
       out.text("").varint(head.epoch()).sized(head.chain()).sized(head.digest()).u32(before.serial);
+      if (isEnd()) {
+        out.varint(head.sequence());
+      }
     }
     byte[] message = out.toBytes();
     for (int start = 0; start < message.length; start += FeedEnvelope.MAX_BODY_BYTES) {
@@ -87,14 +95,21 @@ public record TailPart(
     byte[] chain = in.sized();
     byte[] encoded = in.sized();
     Onward onward = in.remaining() == 0 ? null : new Onward(in.text(), in.varint());
-    if (encoded.length == 0) {
-      return end(apex, after, onward);
-    }
     Version before =
-        onward == null
+        onward == null || !onward.island.isEmpty()
             ? null
             : new Version(new Head(onward.epoch, after, hash(in), hash(in)), in.u32());
-    return new TailPart(apex, after, pieces, transactions, chain, encoded, null, before);
+    if (encoded.length > 0) {
+      return new TailPart(apex, after, pieces, transactions, chain, encoded, null, before);
+    }
+    if (before == null) {
+      return end(apex, after, onward);
+    }
+    long sequence = in.varint();
+    if (sequence <= after || sequence > Catalog.MAX_NUMBER) {
+      throw new MalformedException("a tail goes on from a sequence that is out of range");
+    }
+    return gap(apex, after, new Version(before.head.at(sequence), before.serial));
   }
 
   private static byte[] hash(ByteReader in) {

@@ -1,0 +1,171 @@
+package interisland.replication.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dns.Serials;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.origin.serial.Leaps;
+import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.zone.Zone;
+import interisland.zone.journal.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No serial is skipped though a deed's papers are late or long, or pass a restored island. */
+class OddMovesTest extends AbsentSubscriber {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZonePassesThroughARestoredIsland(boolean restoredMeanwhile) {
+    startWithTitan();
+    edit(earth, 2);
+    if (!restoredMeanwhile) {
+      restoreLuna();
+    }
+    offer("luna");
+    if (restoredMeanwhile) {
+      restoreLuna();
+    }
+    offer("titan");
+    Island titan = sea.islands.get("titan");
+    Zone export = Ledger.Copy.of(earth.zone(FARM)).withSerial(100_005_000).built();
+    titan.replica.entry(() -> titan.install(export));
+    titan.order(new FeedCommand.Open(List.of(APEX)));
+    edit(titan, 1);
+    List<Integer> serials = new ArrayList<>();
+    mars.watch(
+        zones ->
+            Optional.ofNullable(zones.get(APEX))
+                .map(Zone::soa)
+                .map(Serials::of)
+                .ifPresent(serials::add));
+
+    reconnect();
+
+    assertThat(serials).containsSubsequence(3, 100_005_000, 100_005_001);
+    assertThat(mars.alarms()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "closed, 3, ''",
+    "closed, 3, titan",
+    "closed, 0, titan",
+    "closed, 3, earth titan",
+    "opened, 3, ''",
+    "opened, 3, titan",
+    "opened, 0, titan",
+    "opened, 3, earth titan",
+    "opened, 0, titan luna titan"
+  })
+  void aZoneIsAddedBeforeItsPapersAndMovesOn(String suffix, int edits, String takers) {
+    startWithTitan();
+    edit(earth, 2);
+    addBeforeThePapers(luna, earth);
+    if (suffix.equals("opened")) {
+      luna.order(new FeedCommand.Open(List.of(APEX)));
+    }
+    edit(luna, edits);
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    luna.restart();
+
+    Island holder = luna;
+    for (String name : takers.isEmpty() ? new String[0] : takers.split(" ", -1)) {
+      move(holder, sea.islands.get(name));
+      holder = sea.islands.get(name);
+      edit(holder, 2);
+    }
+
+    assertMarsGetsEverySerial(holder);
+    passAnHour();
+    assertNothingIsKept();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 2", "true, 0"})
+  void aZoneComesBackBeforeItsPapersAndMovesOn(boolean opened, int editsAway) {
+    startWithTitan();
+    edit(earth, 2);
+    move(earth, luna);
+    edit(luna, 2);
+    Island titan = sea.islands.get("titan");
+    move(luna, titan);
+    edit(titan, editsAway);
+    addBeforeThePapers(luna, titan);
+    if (opened) {
+      luna.order(new FeedCommand.Open(List.of(APEX)));
+    }
+    edit(luna, 2);
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    move(luna, titan);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
+  @Test
+  void aSuffixThatAwaitsItsPapersIsNotSignedOver() {
+    startWithTitan();
+    edit(earth, 2);
+    addBeforeThePapers(luna, earth);
+    offer("titan");
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    sea.run(70_000);
+    assertThat(luna.directory.federation().holder(APEX)).isEqualTo("luna");
+
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    Island titan = sea.islands.get("titan");
+    Zone export = luna.zone(FARM);
+    titan.replica.entry(() -> titan.install(export));
+    edit(titan, 2);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
+  /** A deed has room for the first number of zones without their followers, but not the second. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 16_000})
+  void aDeedNamesVeryManyZones(int zones) {
+    startAndCutMarsOff();
+    reconnect();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*." + FARM)));
+    String parent = ("x".repeat(60) + ".").repeat(3) + "y".repeat(40) + "." + FARM;
+    earth.replica.entry(
+        () -> {
+          for (int i = 0; i < zones; i++) {
+            earth.create("z" + i + "." + parent, 0, 1);
+          }
+        });
+    sea.run(70_000);
+    cutMarsOff();
+    edit(earth, 2);
+    move(earth, luna);
+    edit(luna, 2);
+
+    assertThat(luna.suffixes.isClosed(APEX)).isFalse();
+    assertMarsGetsEverySerial(luna);
+    assertThat(rows(luna, FeedTable.LONG_PAPERS)).isEmpty();
+  }
+
+  private void restoreLuna() {
+    luna.replica.entry(() -> new Leaps(luna.replica.state, luna.ledger).restore(0));
+    luna.restore();
+    sea.run(70_000);
+  }
+
+  private void addBeforeThePapers(Island taker, Island giver) {
+    sea.couriers.holdUp(taker.name);
+    offer(taker.name);
+    taker.order(new DirectoryCommand.Replace(giver.directory.federation()));
+    Zone export = giver.zone(FARM);
+    taker.replica.entry(() -> taker.install(export));
+  }
+}
