@@ -129,6 +129,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [stalled-streams](stalled-streams.md) | streams that cannot go on |
 | [cuts](cuts.md) | denying a name only where no zone can lie between |
 | [subscribers-through-a-move](subscribers-through-a-move.md) | skipping no serial when a zone moves |
+| [late-and-long-papers](late-and-long-papers.md) | renumbering a zone, papers beyond a deed, and undoing in passes |
 | [mending-moves](mending-moves.md) | first copies from history, tails through a restore, and carried replicas |
 | [removing-a-giver](removing-a-giver.md) | how any authority knows that a zone's old island may go |
 | [comparing-before-a-copy](comparing-before-a-copy.md) | putting off a hub's copy until the fetched names are compared |

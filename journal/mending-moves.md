@@ -70,7 +70,7 @@ In 9730163 a question elsewhere cost the replica its hash chain again, since a t
 In 8101139 a replica changed its origin while replies from the old one were staged, and they stayed. Passing it on now ends them.
 In 9430789 and 8100239 the taker had once been restored, and so added the zone at a later serial. That is another digest, so a new strand began and the giver held its tail back. The strand now goes on if the giver's serial gives the giver's digest.
 
-**Not mended.** If such an island passes the zone on without adding it, the papers may have a later serial than the last that was published. `MovedSerials` excuses that, and it has no test of its own.
+**What was left.** If such an island passed the zone on without adding it, the papers had a later serial than the last that was published. [That was mended later](late-and-long-papers.md).
 The independent check also left three mild faults, which the known issues list: the wording of `adopt`, a first removal that is refused, and a hub that does not compare again.
 
 **Cost.** A subscriber keeps the replica's memory while the zone is awaited. A name that is new at the taker is denied, at the replica's true age, until the copy and its steps have come. Before, it could be fetched while the copy was on its way.

@@ -63,16 +63,24 @@ class CrowdedMoveTest {
   }
 
   @Test
-  void aDeedWithNoRoomForItsZonesIsClosedAndAwaitsItsSuffix() {
+  void aDeedWithNoRoomForItsZonesIsClosedAndAwaitsItsSuffixUntilTheWholePapersCome() {
     String filler = ("x".repeat(63) + ".").repeat(3);
     earth.replica.entry(
         () ->
             IntStream.range(0, 17_000)
                 .forEach(i -> earth.create("z" + i + "." + filler + VAULT, 0, 1)));
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("luna"));
     move();
     assertThat(luna.feeds.isAwaited(Name.of("lab.earth."))).isTrue();
     assertThat(earth.suffixes.outdatedZones()).hasSize(17_001);
     requireStaysHome(luna, VAULT);
+
+    sea.network.open = (_, _) -> true;
+    sea.run(70_000);
+    assertThat(luna.suffixes.closed()).isEmpty();
+    assertThat(luna.feeds.isAwaited(Name.of("lab.earth."))).isFalse();
+    assertThat(luna.alarms()).anyMatch(alarm -> alarm.contains("17000 zone(s)"));
+    assertThat(sea.scheduler.runUntil(() -> mars.zone(VAULT) != null, 130_000)).isFalse();
   }
 
   private static List<ZonePattern> ownPatterns(int count) {

@@ -3,7 +3,7 @@ Mars subscribes, and is never cut off.
 Fault: Mars gets Luna's serials, but its history from before the move is gone.
 Right: "That copy has the records that the subscriber ended with, so its history goes on, for `history` and IXFR too" (docs/design/feeds.md).
 Promises: F1. The fix more-moves-skip-serials (00c78e49) missed it.
-Cause: The zone begins at sequence 0, as Taking.expectFollowers passes the giver's sequence only to a zone that is still awaited. StoredLedger.goOn needs equal sequences.
+Cause: The zone began at sequence 0, and was not renumbered when the papers came.
 With --control, Luna adds the export after the deed has come.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 from moves_rig import *

@@ -1,0 +1,44 @@
+# Papers that are late, long or second-hand
+
+**The problem.** After [the last mends](mending-moves.md), a subscriber could still skip serials in four cases. Three got tests in `OddMovesTest`, which failed. The fourth needs a heap under 80 MB to fail at the size of its test in `FirstCopyTest`, and was not run so.
+
+## Through a restored island
+
+Such an island gives a ceiling above all that its lost life may have shown, and the taker took that for the last published serial. So it saw another version, and began a new strand.
+The papers now name the serial that was last listed, and each island that does not list the zone passes that on. A strand that ignored serials would have needed no field, but 0.6 compares whole digests.
+The test also showed that a restore dropped the followers of a zone that was only awaited. They now stay. `MovedSerials` no longer excuses either.
+
+## Added before its papers
+
+The zone began at sequence 0, and everything that leads a subscriber from tail to tail compares sequences.
+
+| option | verdict |
+|---|---|
+| Refuse the addition. | A new island is formed from files and an export, before any papers can reach it. |
+| Find every place by digest. | Nine comparisons of sequences would change, at both ends, and 0.6 would know none of them. |
+| Translate the numbers when the zone leaves. | A question does not say which numbering it is in. |
+| Always begin far beyond the giver's sequences. | A current subscriber would have to ask the giver about the gap, and an island that is replaced is often switched off. |
+| Renumber the zone when the papers come. | Chosen. The suffix was closed, so nobody has seen the old numbers, and subscribers at 0.6 gain too. |
+
+A history is renumbered by one offset in its extent, since rewriting its rows would hold up updates. Subscribers now also keep their earlier history through such a move.
+A suffix that is closed for its papers is not signed over, as its next papers could name no follower.
+
+If an operator opens the suffix first, the zone is listed far beyond the giver's sequences after all. A tail's end names the version after a gap, and a subscriber that has those records renumbers its replica and asks again.
+Such an order still publishes only the present version, as the manual says. The last giver's tail is sent if it ends in that version. An earlier giver's is not: without the papers nobody can tell it that nothing was hidden in between. Its test, with changes at both, was taken out for that reason.
+
+## Too many zones for a deed
+
+Every party stores a deed, so its papers end at 4 MiB: about 35,000 zones with followers, or 60,000 without.
+
+| option | verdict |
+|---|---|
+| Pack them more tightly. | It only moves the limit. |
+| Take every island for a follower. | 2,000 sites times 50,000 zones. |
+| Send the whole papers to the taker alone. | Chosen. They arrive as late papers do, and the suffix is closed until then. The deed keeps what fits, for a taker at 0.6. |
+
+A deed of over 60,000 zones used to lose their digests and ceilings too, and no longer does.
+
+## More edits than the heap can undo
+
+Sealing the kept copy again under the new key would have mended only the retired key, and not a first copy that was never made. The undoing now works on a range of hashes, and halves the range when it holds 250,000.
+It takes 16 MB instead of up to a quarter of the heap, and reads the history once more for each range.
