@@ -39,7 +39,7 @@ A change could also outlive its client's close in a gateway's queue. The permit 
 
 An interrupted upload on a thin link never stalls: the kernel goes on sending its buffer, and the close comes last. `interrupted_upload_trickles_in` showed its first batch applied. Counting the whole wait would keep every slow upload out of a busy zone. So the command's TLS sockets now drop what is unsent when they close.
 
-## What is left
+## What that left
 
 - A change that trickles out of a tunnel's own buffer, with no stall of 2 s, looks like a slow upload.
 - A client may give up after the last look, while its change is on its way into the log.
@@ -55,3 +55,30 @@ Each command costs one more call. Tests: `ResentUpdateTest`, `StampsTest`, `Aban
 It found no fault with pipes that pause, stopped gateways and commands, or held `zone load`, `zone remove` and `zone set`.
 
 Sending the rest first opened the file again by its path. A second check replaced the file during the stall, and the command sent the rest of the wrong one and reported success. It now goes on only while the file's identity, size and time are the same.
+
+## Leases in the log
+
+The rules above guessed from the bytes' timing whether a client was still there, and looked for the last time at the gateway. So a trickle passed, and so did a command that was held up between its gateway and the log. Both now go by one rule, in the log.
+
+A change carries a `Lease`: when its client was last known to wait. `LastChanges` stores when each zone and name was last changed, and by whom. The log refuses a change if another's came after its lease had ended.
+
+| client | what shows that it waits |
+|---|---|
+| a command | It trades its stamp for a new one every 0.4 s, on a second connection. If it is interrupted or loses its connection, it waits until the last stamp has run out. |
+| RFC 2136 by TCP | The handshake. The first update was sent no earlier than that, and the times of signing say how much later each other was. No clock's error enters, and a stall teaches nothing. |
+| RFC 2136 by UDP | Its time of signing. That is compared with the host's other signed updates whatever their keys, and with its changes by HTTP. |
+
+| option that was weighed | why not |
+|---|---|
+| No lease: refuse whenever a name was changed since the stamp | It leaves no window at all. But a name that changes more often than once a round trip could never be changed by a command, nor a busy zone be given an order. |
+| The same, with others' updates held back for the retry | An abandoned change would then stall a zone, and a slow upload would stall it for its whole length. |
+| A row for each name of a bulk upload | It would add a random write to each edit. A request of over 4 KiB counts as a change of all names. |
+| Learn a UDP client's clock from its earlier updates | A delayed burst teaches the wrong clock with its first update, and so lets the rest in. |
+| Answer a doubtful datagram with TC, to draw a handshake | Some DHCP servers never use TCP. A fast clock's late datagram does not look doubtful either. |
+
+A lease has both a log position and a time. A gateway that has just started counts up to 10 s less than the others, so by time alone all its calls in a busy zone would be refused. It takes the latest stored time if that is later.
+An order's first command travels inside another, which makes the check. A stale stamp's call waits 10 s for a renewal before it is refused, since in a tunnel the renewals queue behind the call's own body.
+
+Two cases are left, each with a test that is expected to fail. A client that dies cannot wait out its lease. A fast clock's late datagram has the bytes of a right clock's new one.
+
+It costs one row for each name of a small update, and two for each log entry with updates. Tests: `LastChangesTest`, `StampsTest`, `ResentUpdateTest`, and the story `GivingUp`.

@@ -101,6 +101,10 @@ final class Trial {
         stories.add(story.get());
       }
     }
+    SplittableRandom forGivingUp = new SplittableRandom(seed ^ 0x6176655570L);
+    if (forGivingUp.nextInt(STORY_ODDS) == 0) {
+      stories.add(new GivingUp(new SideZones(this, forGivingUp)));
+    }
     SplittableRandom forConfirming = new SplittableRandom(~seed);
     if (forConfirming.nextInt(STORY_ODDS) == 0) {
       stories.add(new Confirming(new SideZones(this, forConfirming)));

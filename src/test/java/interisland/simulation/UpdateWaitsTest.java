@@ -84,7 +84,11 @@ class UpdateWaitsTest {
     return leader
         .gateway()
         .updater()
-        .update(update, InetAddress.getLoopbackAddress(), connection, () -> true, () -> {});
+        .update(
+            update,
+            new Updater.Arrival(InetAddress.getLoopbackAddress(), connection, 0),
+            () -> true,
+            () -> {});
   }
 
   @ParameterizedTest

@@ -47,6 +47,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
 
   private static final byte[] MARKS = Keyspace.GATEWAY.key(0).toBytes();
   private static final long LEAD_PAUSE_MS = 100;
+  private static final String JUST_FAILED = "such a command has just failed; try again later";
 
   private record Marks(int format, String island, long epoch, long viewPosition) {}
 
@@ -154,7 +155,7 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   public <R> CompletableFuture<R> propose(Command<R> command) {
     timekeeper.reportIfDue();
     if (quarantine.holds(command.getClass())) {
-      return refuse("such a command has just failed; try again later");
+      return refuse(JUST_FAILED);
     }
     if (!(command instanceof Timekeeper.ClockCommand) && timekeeper.isContradicted()) {
       return refuse("this gateway has just started, and its clock is ahead of a peer's; try again");
@@ -181,13 +182,30 @@ public final class IslandState implements ReplicatedMachine, StateContext {
   }
 
   private byte[] encode(Command<?> command) {
+    ByteWriter head = new ByteWriter().u8(codeOf(command)).u64(clock().ownElapsed());
+    return stopwatch.write(head).raw(Cbor.encode(command)).toBytes();
+  }
+
+  private int codeOf(Command<?> command) {
     for (StateModule<?> subject : subjects) {
       if (subject.commands().isInstance(command)) {
-        ByteWriter head = new ByteWriter().u8(subject.keyspace().code()).u64(clock().ownElapsed());
-        return stopwatch.write(head).raw(Cbor.encode(command)).toBytes();
+        return subject.keyspace().code();
       }
     }
     throw new IllegalArgumentException("no subject takes " + command.getClass());
+  }
+
+  @Override
+  public byte[] enclose(Command<?> command) {
+    if (quarantine.holds(command.getClass())) {
+      throw new Refusal(Refusal.Reason.UNAVAILABLE, JUST_FAILED);
+    }
+    return new ByteWriter().u8(codeOf(command)).raw(Cbor.encode(command)).toBytes();
+  }
+
+  @Override
+  public Object applyEnclosed(byte[] command) {
+    return dispatch(command, 1);
   }
 
   @Override
@@ -199,13 +217,17 @@ public final class IslandState implements ReplicatedMachine, StateContext {
     if (command[0] != Keyspace.CLOCK.code()) {
       outages.dating(missionTime, timekeeper.toleranceMs());
     }
+    return dispatch(command, head.position());
+  }
+
+  private Object dispatch(byte[] command, int from) {
     for (StateModule<?> subject : subjects) {
       if (subject.keyspace().code() == command[0]) {
-        return apply(subject, command, head.position());
+        return apply(subject, command, from);
       }
     }
     throw new MalformedException(
-        "log entry " + entry + " has a command of unknown kind " + command[0]);
+        "log entry " + position + " has a command of unknown kind " + command[0]);
   }
 
   void begin(long entry, long missionTime, long elapsed) {

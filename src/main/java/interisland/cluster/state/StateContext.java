@@ -63,6 +63,12 @@ public interface StateContext {
   /** See {@link ReplicatedLog#propose}. The future ends after the entry's view is built. */
   <R> CompletableFuture<R> propose(Command<R> command);
 
+  /** A command as bytes that another can carry. It is refused if it could not be proposed now. */
+  byte[] enclose(Command<?> command);
+
+  /** Applies what {@link #enclose} gave, as part of the command that is being applied. */
+  Object applyEnclosed(byte[] command);
+
   ReplicatedLog log();
 
   /**

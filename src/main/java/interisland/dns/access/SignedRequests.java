@@ -45,6 +45,14 @@ public interface SignedRequests {
       return OptionalLong.empty();
     }
 
+    /** When the client's connection was accepted, in the nanoseconds of a loop. */
+    default OptionalLong openedAt() {
+      return OptionalLong.empty();
+    }
+
+    /** Closes the client's connection once the requests that have been read are answered. */
+    default void takeNoMore() {}
+
     /** Hears that the client has proved that it holds a key. */
     default void keyShown() {}
   }

@@ -4,35 +4,46 @@ import interisland.base.health.Refusal;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.CommandSeries;
 import interisland.cluster.state.StateContext;
+import interisland.cluster.state.Timekeeper;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
+import interisland.node.gateway.OrderCommand;
+import interisland.origin.update.LastChanges;
+import interisland.origin.update.Lease;
+import interisland.origin.update.Sender;
 import interisland.serve.http.Call;
 import interisland.serve.http.Router;
 import interisland.zone.Zones;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes an HTTP call's thread to the island's state and back. Every method may block. */
 record Orders(StateContext replica, Views views) {
   /** Long enough for the largest zone; a lost majority fails much sooner. */
   static final Duration PATIENCE = Duration.ofMinutes(30);
 
-  /** What the present call must pass before its first command. A later one never stops halfway. */
-  private static final ScopedValue<Queue<Runnable>> BEFORE_FIRST = ScopedValue.newInstance();
+  /** Who gives an order, and the zones that it names. */
+  record Giver(Sender sender, LastChanges changes, List<Name> zones) {}
+
+  /** Only the first command is checked, as an order never stops halfway. */
+  private record Present(Giver giver, Runnable permit, AtomicBoolean begun, AtomicBoolean given) {}
+
+  private static final ScopedValue<Present> PRESENT = ScopedValue.newInstance();
 
   /** Serves an order, whose client may give up while the handler reads and waits. */
-  static void serve(Call call, Router.Handler handler) throws IOException {
-    ScopedValue.where(BEFORE_FIRST, new ArrayDeque<>(List.of(call.permit())))
+  static void serve(Call call, Giver giver, Router.Handler handler) throws IOException {
+    ScopedValue.where(
+            PRESENT, new Present(giver, call.permit(), new AtomicBoolean(), new AtomicBoolean()))
         .call(
             () -> {
               handler.handle(call);
@@ -40,23 +51,37 @@ record Orders(StateContext replica, Views views) {
             });
   }
 
-  private static void checkIfFirst() {
-    Runnable check = BEFORE_FIRST.isBound() ? BEFORE_FIRST.get().poll() : null;
-    if (check != null) {
-      check.run();
-    }
+  /** The present call's client, for an order that makes an update. */
+  static Sender sender() {
+    return PRESENT.isBound() ? PRESENT.get().giver.sender : Sender.UNKNOWN;
   }
 
   /** Returns once the command is durable, and every later lookup shows its effect. */
+  @SuppressWarnings("unchecked") // an enclosed command gives its own result
   <R> R give(Command<R> command) {
-    checkIfFirst();
-    return shown(replica.propose(command), PATIENCE);
+    Present call = begin();
+    // One about the clocks must get through while they refuse all others, and it undoes nothing.
+    if (call == null || command instanceof Timekeeper.ClockCommand || call.given.getAndSet(true)) {
+      return shown(replica.propose(command), PATIENCE);
+    }
+    Giver giver = call.giver;
+    Lease lease = giver.changes.lease(giver.sender);
+    var first = new OrderCommand.First(lease, giver.zones, replica.enclose(command));
+    return (R) shown(replica.propose(first), PATIENCE);
   }
 
-  /** Gives one command for each part. Returns how many there were. */
+  /** Gives one command for each part of an upload, which a later command uses. Returns how many. */
   int give(Iterator<byte[]> parts, CommandSeries.PartCommand command) {
-    checkIfFirst();
+    var _ = begin();
     return shown(CommandSeries.propose(replica, parts, command), PATIENCE);
+  }
+
+  private static @Nullable Present begin() {
+    Present call = PRESENT.isBound() ? PRESENT.get() : null;
+    if (call != null && !call.begun.getAndSet(true)) {
+      call.permit.run();
+    }
+    return call;
   }
 
   /**

@@ -7,6 +7,7 @@ import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.node.gateway.OrderCommand;
 import interisland.node.gateway.OrderHistory;
+import interisland.origin.update.LastChanges;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
@@ -96,17 +97,24 @@ public final class RecordedOrders implements RouteGroup {
       route.handler().handle(call);
       return;
     }
+    try (Stamps.Watch delays = stamps.watch(call)) {
+      carryOut(route, call, delays);
+    }
+  }
+
+  private void carryOut(Router.Route route, Call call, Stamps.Watch delays) throws IOException {
+    LastChanges changes = island.updates().lastChanges();
     var given =
         new OrderCommand.Given(
             describe(route, call), call.grant().holder(), call.client().getHostAddress(), node);
     LOG.info("order from {} at {}: {}", given.token(), given.from(), given.order());
-    CompletableFuture<Long> noted = island.state().propose(given);
+    CompletableFuture<Object> noted =
+        island.state().propose(new OrderCommand.Begun(given, changes.lease(delays.sender())));
     String outcome = "unknown: the call broke off";
     try {
-      Stamps.Watch delays = stamps.watch(call);
       List<Name> zone = call.parameter("zone").map(Name::of).stream().toList();
-      call.checkThroughBody(() -> delays.requireNotOvertaken(zone, () -> Call.await(noted)));
-      Orders.serve(call, route.handler());
+      call.checkThroughBody(() -> delays.requireNotOvertaken(zone));
+      Orders.serve(call, new Orders.Giver(delays.sender(), changes, zone), route.handler());
       outcome = call.refusal().map(refusal -> outcome(call, refusal)).orElse("done");
     } catch (Refusal refusal) {
       outcome = outcome(call, refusal);
@@ -115,7 +123,7 @@ public final class RecordedOrders implements RouteGroup {
       String ended = outcome;
       var _ =
           noted.thenCompose(
-              number -> island.state().propose(new OrderCommand.Ended(number, ended)));
+              number -> island.state().propose(new OrderCommand.Ended((Long) number, ended)));
     }
   }
 

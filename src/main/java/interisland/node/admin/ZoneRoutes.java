@@ -349,7 +349,8 @@ public final class ZoneRoutes implements RouteGroup {
     var transaction =
         new Transaction(
             delta.apex(), delta.deletes(), adds, held.head().chain(), baseToKeep(call, base));
-    return Call.await(updater.apply(List.of(transaction), call.permit()), Orders.PATIENCE)
+    return Call.await(
+            updater.apply(List.of(transaction), call.permit(), Orders.sender()), Orders.PATIENCE)
         .refusal();
   }
 

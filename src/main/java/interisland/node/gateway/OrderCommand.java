@@ -2,18 +2,31 @@ package interisland.node.gateway;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
+import interisland.dns.Name;
+import interisland.origin.update.Lease;
+import java.util.List;
 
-/** What the {@link OrderHistory} is told. Each gives the order's number. */
+/** What the {@link OrderHistory} is told. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface OrderCommand extends Command<Long> {
+public sealed interface OrderCommand extends Command<Object> {
   /**
-   * An order is about to be carried out.
+   * An order, as the history shows it.
    *
    * @param token the name of the token that gave it
    * @param from the caller's address
    * @param node the gateway that took it
    */
-  record Given(String order, String token, String from, String node) implements OrderCommand {}
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  record Given(String order, String token, String from, String node) {}
+
+  /** An order is about to be carried out. Gives its number. */
+  record Begun(Given given, Lease lease) implements OrderCommand {}
+
+  /**
+   * An order's first command, which is refused if another order, or an update of these zones, has
+   * overtaken it. Gives that command's result.
+   */
+  record First(Lease lease, List<Name> zones, byte[] command) implements OrderCommand {}
 
   record Ended(long number, String outcome) implements OrderCommand {}
 }

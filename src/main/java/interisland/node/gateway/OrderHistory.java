@@ -5,6 +5,7 @@ import interisland.base.store.Keyspace;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.origin.update.LastChanges;
+import interisland.origin.update.Lease;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +46,18 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
   }
 
   @Override
-  public Long apply(OrderCommand command) {
+  public Object apply(OrderCommand command) {
     return switch (command) {
-      case OrderCommand.Given given -> {
+      case OrderCommand.First first -> {
+        lastChanges.requireInTime(first.lease(), first.zones());
+        lastChanges.ordered(first.lease());
+        yield state.applyEnclosed(first.command());
+      }
+      case OrderCommand.Begun(OrderCommand.Given given, Lease lease) -> {
         long number = count() + 1;
         state.store().put(COUNT, Cbor.encode(number));
         put(new Entry(number, state.time(), given, null));
-        lastChanges.ordered(number, state.position());
+        lastChanges.ordered(lease);
         if (number > KEPT) {
           state.store().delete(key(number - KEPT));
         }

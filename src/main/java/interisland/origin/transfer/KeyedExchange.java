@@ -10,6 +10,7 @@ import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
+import interisland.origin.update.LastChanges;
 import interisland.origin.update.Updater;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,11 +55,7 @@ public final class KeyedExchange implements SignedRequests {
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
     CompletableFuture<Integer> update(
-        Message message,
-        InetAddress client,
-        long connection,
-        BooleanSupplier inTime,
-        Runnable permit);
+        Message message, Updater.Arrival arrival, BooleanSupplier inTime, Runnable permit);
   }
 
   private final Access access;
@@ -238,11 +235,17 @@ public final class KeyedExchange implements SignedRequests {
     long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
     boolean heldUp =
         connection != null && connection.wasHeldUp(lagMs, replies.silenceEndedAt(), loop.nanos());
+    Updater.Arrival arrival =
+        connection == null
+            ? new Updater.Arrival(replies.client(), Updater.NO_CONNECTION, Math.max(0, lagMs))
+            : new Updater.Arrival(
+                replies.client(),
+                connection.number,
+                connection.greatestAgeMs(lagMs, replies.openedAt(), loop.nanos()));
     return updater
         .update(
             request.message(),
-            replies.client(),
-            connection == null ? Updater.NO_CONNECTION : connection.number,
+            arrival,
             () -> !heldUp && isInTime(signature),
             () -> request.require(Right.UPDATE))
         .handleAsync(
@@ -264,10 +267,17 @@ public final class KeyedExchange implements SignedRequests {
    * nothing changed.
    */
   private static CompletableFuture<?> updateFailed(KeyedRequest request, Throwable failure) {
-    return Failures.cause(failure) instanceof Refusal refusal
-            && refusal.reason() == Refusal.Reason.UNAVAILABLE
-        ? request.reply(Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage())
-        : request.fail(failure);
+    if (Failures.cause(failure) instanceof Refusal refusal) {
+      if (refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+        return request.reply(
+            Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage());
+      }
+      if (LastChanges.wasOvertaken(refusal)) {
+        // Only a new connection can show that the client is still there.
+        request.replies().takeNoMore();
+      }
+    }
+    return request.fail(failure);
   }
 
   private static int opcode(byte[] request) {

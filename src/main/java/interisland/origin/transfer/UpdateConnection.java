@@ -21,8 +21,24 @@ final class UpdateConnection {
   private long leastLagMs = NONE;
   private boolean anyTimely;
 
+  /** The least lag that the client's clock alone may explain. */
+  private long ownLagMs = NONE;
+
   UpdateConnection(long number) {
     this.number = number;
+  }
+
+  /**
+   * Notes the next update, and says how long ago it may have been sent, however wrong its client's
+   * clock is. The first was sent no earlier than the connection was opened, and the times of
+   * signing show how much later each other was.
+   */
+  long greatestAgeMs(long lagMs, OptionalLong openedAt, long now) {
+    ownLagMs =
+        ownLagMs == NONE
+            ? lagMs - (now - openedAt.orElse(now)) / 1_000_000
+            : Math.min(ownLagMs, lagMs);
+    return lagMs - ownLagMs;
   }
 
   /**

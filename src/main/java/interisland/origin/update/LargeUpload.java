@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -27,7 +29,7 @@ final class LargeUpload {
 
   private final StateContext replica;
   private final Name zone;
-  private final Runnable permit;
+  private final Supplier<Lease> permit;
 
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
@@ -37,7 +39,8 @@ final class LargeUpload {
   private int retries;
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
-  LargeUpload(StateContext replica, Transaction whole, @Nullable Zone recent, Runnable permit) {
+  LargeUpload(
+      StateContext replica, Transaction whole, @Nullable Zone recent, Supplier<Lease> permit) {
     this.replica = replica;
     this.permit = permit;
     zone = whole.zone();
@@ -58,7 +61,7 @@ final class LargeUpload {
 
   private void begin() {
     propose(
-        new UpdateCommand.Begin(zone),
+        _ -> new UpdateCommand.Begin(zone),
         id -> {
           if (id.isEmpty()) {
             replica.loop().schedule(POLL_MS, this::begin);
@@ -70,7 +73,8 @@ final class LargeUpload {
 
   private void send(long id, int index) {
     propose(
-        new UpdateCommand.Part(id, index, index == parts.size() - 1, parts.get(index)),
+        lease ->
+            new UpdateCommand.Part(id, index, index == parts.size() - 1, parts.get(index), lease),
         outcome -> {
           if (outcome.getFirst() instanceof Integer next) {
             send(id, next);
@@ -90,13 +94,14 @@ final class LargeUpload {
         && refusal.reason() == Refusal.Reason.CONFLICT;
   }
 
-  private void propose(UpdateCommand command, Consumer<List<Object>> next) {
+  private void propose(Function<Lease, UpdateCommand> step, Consumer<List<Object>> next) {
     if (replica.log().diskNearlyFull()) {
       result.completeExceptionally(RequestQueue.diskFull());
       return;
     }
+    UpdateCommand command;
     try {
-      permit.run();
+      command = step.apply(permit.get());
     } catch (Refusal refusal) {
       // The leader drops an upload that falls silent.
       result.completeExceptionally(refusal);

@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.log.ReplicatedLog;
@@ -41,7 +42,7 @@ final class RequestQueue {
       long connection,
       long sinceNanos,
       CompletableFuture<?> ready,
-      Runnable permit,
+      Supplier<Lease> permit,
       CompletableFuture<Object> result) {}
 
   private final StateContext replica;
@@ -83,7 +84,7 @@ final class RequestQueue {
    * The requests of one connection apply in the order submitted. See {@link Updater#update}.
    *
    * @param ready must have ended before the request is proposed
-   * @param permit runs just before that, and may throw a refusal
+   * @param permit is asked just before that, and may throw a refusal
    */
   CompletableFuture<Object> submit(
       byte[] request,
@@ -91,7 +92,7 @@ final class RequestQueue {
       Set<Name> zones,
       long connection,
       CompletableFuture<?> ready,
-      Runnable permit) {
+      Supplier<Lease> permit) {
     if (replica.log().diskNearlyFull()) {
       return CompletableFuture.failedFuture(diskFull());
     }
@@ -127,9 +128,12 @@ final class RequestQueue {
         return;
       }
       Set<Name> zones = new HashSet<>();
+      List<byte[]> requests = new ArrayList<>();
       for (long bytes = 0; !fillsCommand(bytes, zones.size()) && !waiting.isEmpty(); ) {
         Waiting next = waiting.remove();
-        if (!hold(next) && isPermitted(next)) {
+        Lease lease = hold(next) ? null : leaseOf(next);
+        if (lease != null) {
+          requests.add(lease.write(new ByteWriter()).raw(next.request()).toBytes());
           batch.add(next);
           bytes += next.weight();
           zones.addAll(next.zones());
@@ -139,9 +143,7 @@ final class RequestQueue {
         return;
       }
       inFlight++;
-      proposal =
-          replica.propose(
-              new UpdateCommand.Requests(batch.stream().map(Waiting::request).toList()));
+      proposal = replica.propose(new UpdateCommand.Requests(requests));
     }
     // Always by way of the loop, so that a run of instant refusals does not recurse.
     var _ =
@@ -149,13 +151,13 @@ final class RequestQueue {
             (results, failure) -> end(batch, results, failure), replica.loop());
   }
 
-  private boolean isPermitted(Waiting request) {
+  /** Null if the request is refused. */
+  private @Nullable Lease leaseOf(Waiting request) {
     try {
-      request.permit().run();
-      return true;
+      return request.permit().get();
     } catch (Refusal refusal) {
       replica.loop().execute(() -> request.result().completeExceptionally(refusal));
-      return false;
+      return null;
     }
   }
 

@@ -2,7 +2,6 @@ package interisland.origin.update;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -13,8 +12,8 @@ import org.xbill.DNS.TSIGRecord;
 
 /**
  * When each client last signed an update of each name, so that one which the network delayed cannot
- * undo a later one. A client is a key at an address, since hosts that share a key differ in their
- * clocks. The state loop owns this.
+ * undo a later one. A client is an address, since each host has a clock of its own, whatever keys
+ * it uses. The state loop owns this.
  */
 final class SigningOrder {
   private static final int MINUTES = 5;
@@ -26,21 +25,22 @@ final class SigningOrder {
   /**
    * Who signed an update, and when.
    *
-   * @param client a hash of the key's name and the address
+   * @param client a hash of the address
    * @param second by the client's clock
+   * @param overTcp whether its connection shows when it was sent, which no clock's error changes
    */
-  record Signing(long client, long second) {
-    static Signing of(TSIGRecord signature, InetAddress address) {
-      byte[] hash = Sha256.of(signature.getName().toWireCanonical(), address.getAddress());
-      return new Signing(new ByteReader(hash).u64(), signature.getTimeSigned().getEpochSecond());
+  record Signing(long client, long second, boolean overTcp) {
+    static Signing of(TSIGRecord signature, InetAddress address, boolean overTcp) {
+      return new Signing(
+          Sender.hostOf(address), signature.getTimeSigned().getEpochSecond(), overTcp);
     }
 
     static Signing read(ByteReader in) {
-      return new Signing(in.u64(), in.varint());
+      return new Signing(in.u64(), in.varint(), in.u8() != 0);
     }
 
     void write(ByteWriter out) {
-      out.u64(client).varint(second);
+      out.u64(client).varint(second).u8(overTcp ? 1 : 0);
     }
   }
 
@@ -55,14 +55,11 @@ final class SigningOrder {
    * rcode or a refusal. An update counts even if it changes nothing, as its client then relies on
    * that.
    */
-  Object inTurn(Signing signing, DynamicUpdate update, long keepMs, Supplier<Object> apply) {
-    List<Name> names =
-        update.updates().stream().map(item -> item.record().owner()).distinct().toList();
+  Object inTurn(Signing signing, List<Name> names, long keepMs, Supplier<Object> apply) {
     for (Name name : names) {
       if (hasSignedAfter(key(signing, name), signing.second() + SLACK_S)) {
         return new Refusal(
-            Refusal.Reason.UNAVAILABLE,
-            "this key and address have signed a later update of " + name);
+            Refusal.Reason.UNAVAILABLE, "this address has signed a later update of " + name);
       }
     }
     Object result = apply.get();

@@ -69,6 +69,7 @@ final class Staging {
   private final Ledger ledger;
   private final Consumer<Name> checkUpdatable;
   private final Function<Draft, OpenZone> opener;
+  private final LastChanges lastChanges;
   private final Doubts doubts;
   private final LeaderTask expiry;
   private @Nullable Slot slot;
@@ -80,7 +81,9 @@ final class Staging {
       StateContext replica,
       Ledger ledger,
       Consumer<Name> checkUpdatable,
-      Function<Draft, OpenZone> opener) {
+      Function<Draft, OpenZone> opener,
+      LastChanges lastChanges) {
+    this.lastChanges = lastChanges;
     this.opener = opener;
     this.replica = replica;
     this.ledger = ledger;
@@ -126,8 +129,10 @@ final class Staging {
       Transaction transaction = Transaction.fromPart(part.bytes(), draft);
       Change change = transaction.over(draft);
       if (part.last()) {
+        lastChanges.requireInTime(part.lease(), List.of(old.zone()));
         opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));
         ledger.commit(draft);
+        lastChanges.updatedAll(part.lease(), old.zone());
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);
       }

@@ -12,6 +12,7 @@ import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -62,6 +63,10 @@ public record Transaction(
   /** Some of this transaction's edits. */
   Transaction with(List<Rr> someDeletes, List<Rr> someAdds) {
     return new Transaction(zone, someDeletes, someAdds, base, fileBase);
+  }
+
+  List<Name> names() {
+    return Stream.concat(deletes.stream(), adds.stream()).map(Rr::owner).distinct().toList();
   }
 
   boolean isLoad() {

@@ -9,10 +9,10 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface UpdateCommand extends Command<List<Object>> {
   /**
-   * Independent requests, with a result for each. One that starts with {@link #TRANSACTIONS} holds
-   * {@link Transaction}s to its end and gives {@link Applied}; one that starts with {@link
-   * #DYNAMIC} holds a {@link DynamicUpdate} and gives its rcode. {@link #SIGNED} is the same with a
-   * {@link Receipts.Stub} and a {@link SigningOrder.Signing} first.
+   * Independent requests, with a result for each. Each starts with its {@link Lease}. One that goes
+   * on with {@link #TRANSACTIONS} holds {@link Transaction}s to its end and gives {@link Applied};
+   * one with {@link #DYNAMIC} holds a {@link DynamicUpdate} and gives its rcode. {@link #SIGNED} is
+   * the same with a {@link Receipts.Stub} and a {@link SigningOrder.Signing} first.
    */
   record Requests(List<byte[]> requests) implements UpdateCommand {
     static final int TRANSACTIONS = 1;
@@ -27,7 +27,12 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
    * A {@link Transaction} with some of its names, or the last part, which commits it. Gives the
    * index of the part that is wanted next, or {@link Applied} once it is committed or refused.
    */
-  record Part(long id, int index, boolean last, byte[] bytes) implements UpdateCommand {}
+  record Part(long id, int index, boolean last, byte[] bytes, Lease lease)
+      implements UpdateCommand {
+    Part(long id, int index, boolean last, byte[] bytes) {
+      this(id, index, last, bytes, Lease.NONE);
+    }
+  }
 
   /** The leader's: drops a large transaction, unless it has made a step since. */
   record Abandon(long id, long steps) implements UpdateCommand {}

@@ -25,16 +25,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Applies clients' updates through the ledger. The state loop owns it. */
 public final class UpdateSubject implements StateModule<UpdateCommand> {
+  /** A request of up to this size has each of its names noted in {@link LastChanges}. */
+  private static final int FEW_BYTES = 4096;
+
   private final StateContext replica;
   private final Ledger ledger;
   private final Predicate<Name> followsPrimary;
   private final Staging staging;
   private final Receipts receipts;
   private final SigningOrder signingOrder;
-  private final LastChanges lastChanges = new LastChanges();
+  private final LastChanges lastChanges;
   private final Headroom headroom;
   private final LastUpdates lastUpdates;
   private Predicate<Name> hasSecondary = _ -> false;
@@ -46,9 +50,14 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     this.replica = replica;
     this.ledger = ledger;
     this.followsPrimary = followsPrimary;
+    lastChanges = new LastChanges(replica);
     staging =
         new Staging(
-            replica, ledger, this::checkUpdatable, draft -> open(draft, new SerialLimits(replica)));
+            replica,
+            ledger,
+            this::checkUpdatable,
+            draft -> open(draft, new SerialLimits(replica)),
+            lastChanges);
     receipts = new Receipts(replica);
     signingOrder = new SigningOrder(replica);
   }
@@ -83,7 +92,12 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     staging.reload();
     receipts.reload();
     signingOrder.reload();
-    lastChanges.reload(replica.peekPosition());
+    lastChanges.reload();
+  }
+
+  @Override
+  public void finishEntry() {
+    lastChanges.finishEntry();
   }
 
   @Override
@@ -126,11 +140,12 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     List<Object> results = new ArrayList<>();
     for (byte[] request : requests) {
       ByteReader in = new ByteReader(request);
+      Lease lease = Lease.read(in);
       results.add(
           switch (in.u8()) {
             case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), zones);
-            case Requests.SIGNED -> signed(in, zones);
-            default -> transactions(in, zones);
+            case Requests.SIGNED -> signed(in, lease, zones);
+            default -> transactions(in, lease, zones);
           });
     }
     opened.values().forEach(zone -> ledger.commit(zone.draft));
@@ -139,15 +154,25 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     return results;
   }
 
-  private Applied transactions(ByteReader in, Function<Name, OpenZone> zones) {
+  private Applied transactions(ByteReader in, Lease lease, Function<Name, OpenZone> zones) {
     Map<Name, Integer> serials = new LinkedHashMap<>();
+    boolean few = in.remaining() <= FEW_BYTES;
     int count = 0;
     try {
       for (; in.remaining() > 0; count++) {
         Transaction transaction = Transaction.read(in);
         OpenZone zone = zones.apply(transaction.zone());
+        boolean first = !serials.containsKey(transaction.zone());
+        if (first) {
+          lastChanges.requireInTime(lease, List.of(transaction.zone()));
+        }
         Change change = transaction.over(zone.draft);
         zone.take(transaction, change, change::apply);
+        if (few) {
+          lastChanges.updated(lease, transaction.zone(), transaction.names(), false);
+        } else if (first) {
+          lastChanges.updatedAll(lease, transaction.zone());
+        }
         serials.put(transaction.zone(), Serials.of(zone.draft.soa()));
       }
       return new Applied(count, serials, null);
@@ -156,13 +181,26 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     }
   }
 
-  private Object signed(ByteReader in, Function<Name, OpenZone> zones) {
+  private Object signed(ByteReader in, Lease lease, Function<Name, OpenZone> zones) {
     Receipts.Stub stub = Receipts.Stub.read(in);
     SigningOrder.Signing signing = SigningOrder.Signing.read(in);
     DynamicUpdate update = DynamicUpdate.read(in);
+    List<Name> names =
+        update.updates().stream().map(item -> item.record().owner()).distinct().toList();
+    Supplier<Object> unlessOvertaken =
+        () -> {
+          if (lastChanges.isOvertaken(lease, update.zone(), names, signing.overTcp())) {
+            return LastChanges.overtaken();
+          }
+          Object result = dynamic(update, zones);
+          if (!(result instanceof Refusal)) {
+            lastChanges.updated(lease, update.zone(), names, true);
+          }
+          return result;
+        };
     return receipts.once(
         stub,
-        () -> signingOrder.inTurn(signing, update, stub.keepMs(), () -> dynamic(update, zones)),
+        () -> signingOrder.inTurn(signing, names, stub.keepMs(), unlessOvertaken),
         rcode -> bearsOut(update, rcode, zones));
   }
 
@@ -208,7 +246,6 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   private OpenZone open(Draft draft, SerialLimits limits) {
-    lastChanges.updated(draft.soa().owner(), replica.peekPosition());
     return new OpenZone(
         draft,
         limits.of(draft.soa().owner(), Serials.of(draft.soa())),

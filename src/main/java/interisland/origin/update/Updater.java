@@ -55,6 +55,17 @@ public final class Updater {
 
   private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
 
+  /** For how long a client is taken to wait for a signed update. One second is rounding. */
+  private static final long SIGNED_PATIENCE_MS = 2000;
+
+  /**
+   * How an RFC 2136 request came.
+   *
+   * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
+   * @param ageMs how long ago it may have been sent
+   */
+  public record Arrival(InetAddress client, long connection, long ageMs) {}
+
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
 
@@ -63,6 +74,7 @@ public final class Updater {
   private final StateContext replica;
   private final RequestQueue queue;
   private final Views views;
+  private final LastChanges changes;
   private final Headroom headroom;
   private final Supplier<NameRoom> room;
   private volatile @Nullable Showing showing;
@@ -71,21 +83,24 @@ public final class Updater {
     this.replica = subject.replica();
     this.queue = new RequestQueue(replica, subject.staging()::busyZone);
     this.views = views;
+    changes = subject.lastChanges();
     headroom = subject.headroom();
     room = subject::nameRoom;
   }
 
   /** Applies any number of transactions in order, and stops at the first that is refused. */
   public CompletableFuture<Applied> apply(List<Transaction> transactions) {
-    return apply(transactions, () -> {});
+    return apply(transactions, () -> {}, Sender.UNKNOWN);
   }
 
   /**
-   * The same, for a caller that can lose its right while its transactions wait.
+   * The same, for a caller that can lose its right, or give up, while its transactions wait.
    *
-   * @param permit runs on any thread before each command is proposed, and may throw a refusal
+   * @param right runs on any thread before each command is proposed, and may throw a refusal
    */
-  public CompletableFuture<Applied> apply(List<Transaction> transactions, Runnable permit) {
+  public CompletableFuture<Applied> apply(
+      List<Transaction> transactions, Runnable right, Sender sender) {
+    Supplier<Lease> permit = permit(right, sender);
     Deque<Request> requests = new ArrayDeque<>();
     ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
     Set<Name> zones = new HashSet<>();
@@ -141,8 +156,19 @@ public final class Updater {
     return saved.thenCompose(this::shown);
   }
 
+  private Supplier<Lease> permit(Runnable right, Sender sender) {
+    return () -> {
+      right.run();
+      return changes.lease(sender);
+    };
+  }
+
   private void close(
-      ByteWriter batch, long weight, Set<Name> zones, Deque<Request> requests, Runnable permit) {
+      ByteWriter batch,
+      long weight,
+      Set<Name> zones,
+      Deque<Request> requests,
+      Supplier<Lease> permit) {
     if (!zones.isEmpty()) {
       byte[] request = batch.toBytes();
       Set<Name> touched = Set.copyOf(zones);
@@ -167,7 +193,7 @@ public final class Updater {
     }
   }
 
-  private Request large(Transaction transaction, Runnable permit) {
+  private Request large(Transaction transaction, Supplier<Lease> permit) {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
@@ -183,16 +209,19 @@ public final class Updater {
    * request that the island has taken before gets its first outcome again, and one that its client
    * has followed with a later update of the same name fails.
    *
-   * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
    * @param inTime whether it may still be applied, by the age of its signature
-   * @param permit as in {@link #apply(List, Runnable)}
+   * @param right as in {@link #apply(List, Runnable, Sender)}
    */
   public CompletableFuture<Integer> update(
-      Message message,
-      InetAddress client,
-      long connection,
-      BooleanSupplier inTime,
-      Runnable permit) {
+      Message message, Arrival arrival, BooleanSupplier inTime, Runnable right) {
+    long connection = arrival.connection();
+    long host = Sender.hostOf(arrival.client());
+    var heard =
+        new Sender.Heard(
+            0,
+            replica.clock().elapsed() - replica.clock().during(arrival.ageMs()),
+            replica.clock().during(SIGNED_PATIENCE_MS));
+    Supplier<Lease> permit = permit(right, new Sender(host, host, () -> heard));
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
       return CompletableFuture.completedFuture(rcode);
@@ -217,7 +246,8 @@ public final class Updater {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.
       (inTime.getAsBoolean() ? stub : stub.overdue()).write(out.u8(Requests.SIGNED));
-      SigningOrder.Signing.of(message.getTSIG(), client).write(out);
+      SigningOrder.Signing.of(message.getTSIG(), arrival.client(), connection != NO_CONNECTION)
+          .write(out);
     } else {
       out.u8(Requests.DYNAMIC);
     }

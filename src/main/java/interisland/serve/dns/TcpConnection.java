@@ -63,6 +63,8 @@ final class TcpConnection implements SignedRequests.Replies {
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private volatile long progressAt = System.nanoTime();
+  private final long openedAt = progressAt;
+  private volatile boolean takesNoMore;
   private volatile OptionalLong silenceEndedAt = OptionalLong.empty();
 
   // The connection's lock guards these, so that any thread can empty them as it closes.
@@ -135,6 +137,16 @@ final class TcpConnection implements SignedRequests.Replies {
     return silenceEndedAt;
   }
 
+  @Override
+  public OptionalLong openedAt() {
+    return OptionalLong.of(openedAt);
+  }
+
+  @Override
+  public void takeNoMore() {
+    takesNoMore = true;
+  }
+
   private void read() throws IOException {
     endOfRequests = !requests.readFrom(stream);
     chargeBuffers();
@@ -150,7 +162,7 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private boolean wantsInput() {
-    return !endOfRequests && !requests.hasNext();
+    return !endOfRequests && !takesNoMore && !requests.hasNext();
   }
 
   /** From the worker: does all that has become possible. */
@@ -165,7 +177,10 @@ final class TcpConnection implements SignedRequests.Replies {
       }
       chargeBuffers();
       // A client that has only closed its own side still gets its replies.
-      if (endOfRequests && underWay.get() == 0 && !requests.hasNext() && !socketFull) {
+      if ((endOfRequests || takesNoMore)
+          && underWay.get() == 0
+          && !requests.hasNext()
+          && !socketFull) {
         stream.close();
         closeChannel();
       }

@@ -3,6 +3,7 @@ package interisland.serve.http;
 import interisland.base.health.Refusal;
 import interisland.dns.access.Access;
 import interisland.dns.access.Grant;
+import interisland.origin.update.LastChanges;
 import interisland.serve.Standing;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
@@ -249,11 +249,6 @@ public final class Call implements AutoCloseable {
     body.atEnd(check);
   }
 
-  /** Has all of the body read through a filter. Call it before any is read. */
-  void readThrough(UnaryOperator<InputStream> filter) {
-    body.readThrough(filter);
-  }
-
   public boolean hasBody() {
     return body.isAnnounced();
   }
@@ -335,6 +330,9 @@ public final class Call implements AutoCloseable {
   /** Replies with a refusal's status and cause, and these further fields. */
   public void refuse(Refusal refusal, Map<String, ?> details) throws IOException {
     refused = Optional.of(refusal);
+    if (LastChanges.wasOvertaken(refusal)) {
+      setHeader(Stamps.OVERTAKEN, "true");
+    }
     reply.refuse(refusal, details);
   }
 

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.UnaryOperator;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -57,10 +56,6 @@ final class RequestBody {
   /** Has a reader that meets the body's end run this check first. */
   void atEnd(Runnable check) {
     atEnd.add(check);
-  }
-
-  void readThrough(UnaryOperator<InputStream> filter) {
-    body = filter.apply(rawBody());
   }
 
   /** Whether a read has failed, by silence or a lost connection. */

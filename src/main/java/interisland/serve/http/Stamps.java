@@ -4,21 +4,23 @@ import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.origin.update.LastChanges;
-import java.io.FilterInputStream;
+import interisland.origin.update.Lease;
+import interisland.origin.update.Sender;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a change that the network held up from undoing a later one. Its client asks for a stamp,
- * and sends that with the change. If the stamp comes late, or the body then stalls, the client may
- * have given up meanwhile. The change is then made only if nothing that it could undo was done
- * since.
+ * Keeps a change that was held up from undoing a later one. Its client asks for a stamp, sends that
+ * with the change, and goes on trading it for a newer one while it waits. A stamp that comes back
+ * shows that its client still waited when it was issued. Once the last is old, the change is made
+ * only if nothing that it could undo was done since.
  */
 public final class Stamps implements RouteGroup {
   public static final String PATH = "/v1/stamp";
@@ -29,20 +31,35 @@ public final class Stamps implements RouteGroup {
   /** Marks the refusal, which a client that still wants the change answers with a new stamp. */
   public static final String OVERTAKEN = "Interisland-Overtaken";
 
-  /** The epoch, the log position and the elapsed time. */
+  /** The epoch, the log position, the elapsed time, and a number that renewals keep. */
   private static final Pattern STAMP =
-      Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:, *(\\d{1,18}))?");
+      Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:, *(\\d{1,18}))?");
 
-  private static final long STALL_MS = 2000;
-  private static final long LONGEST_ROUND_TRIP_MS = 10_000;
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final long LEAST_PATIENCE_MS = 2000;
+  private static final long MOST_EXTRA_MS = 10_000;
+
+  /** In a tunnel, a renewal may wait behind the call's own body. */
+  private static final long RENEWAL_WAIT_NANOS = 10_000_000_000L;
+
+  private static final long LOOK_NANOS = 10_000_000;
+
+  /**
+   * @param timed whether its client said how long it took to get, as one that renews it does
+   */
+  private record Stamp(long epoch, long call, Sender.Heard heard, boolean timed) {}
 
   private final StateContext replica;
   private final LastChanges changes;
+  private final Map<Long, Watch> watches = new ConcurrentHashMap<>();
 
   public Stamps(StateContext replica, LastChanges changes) {
     this.replica = replica;
     this.changes = changes;
+  }
+
+  /** For how long after its issue a stamp that took so long to get shows that its client waits. */
+  public static long patienceMs(long roundTripMs) {
+    return LEAST_PATIENCE_MS + Math.min(2 * roundTripMs, MOST_EXTRA_MS);
   }
 
   @Override
@@ -52,109 +69,100 @@ public final class Stamps implements RouteGroup {
 
   private void issue(Call call) throws IOException {
     var _ = call.grant();
-    String stamp = replica.epoch() + "-" + replica.peekPosition() + "-" + replica.clock().elapsed();
-    call.json(200, Map.of("stamp", stamp));
+    Stamp last = stampOf(call);
+    Watch watch = last == null ? null : watches.get(last.call);
+    if (last != null && watch != null && last.epoch == replica.epoch()) {
+      watch.heard = last.heard;
+    }
+    long number = last == null ? ThreadLocalRandom.current().nextLong(1L << 59) : last.call;
+    String stamp =
+        replica.epoch() + "-" + replica.peekPosition() + "-" + replica.clock().elapsed() + "-";
+    call.json(200, Map.of("stamp", stamp + number));
   }
 
-  /** Begins to watch a call, before its body is read. One without a stamp is never held up. */
-  public Watch watch(Call call) {
-    Watch watch = new Watch(call);
+  private @Nullable Stamp stampOf(Call call) {
     String header = call.header(HEADER);
-    if (header != null) {
-      Matcher stamp = STAMP.matcher(header);
-      if (!stamp.matches()) {
-        throw Refusal.invalid("the header " + HEADER + " needs a stamp from " + PATH);
-      }
-      long roundTrip = stamp.group(4) == null ? 0 : Long.parseLong(stamp.group(4));
-      watch.patienceMs += Math.min(roundTrip, LONGEST_ROUND_TRIP_MS);
-      long age = replica.clock().elapsed() - Long.parseLong(stamp.group(3));
-      if (Long.parseLong(stamp.group(1)) != replica.epoch()) {
-        watch.heldUpSince = -1;
-      } else if (Math.abs(age) > replica.clock().during(watch.patienceMs)) {
-        watch.heldUpSince = Long.parseLong(stamp.group(2));
-      }
-      call.readThrough(body -> watch.new TimedBody(body));
+    if (header == null) {
+      return null;
     }
-    return watch;
+    Matcher stamp = STAMP.matcher(header);
+    if (!stamp.matches()) {
+      throw Refusal.invalid("the header " + HEADER + " needs a stamp from " + PATH);
+    }
+    boolean timed = stamp.group(5) != null;
+    long patience = replica.clock().during(patienceMs(timed ? Long.parseLong(stamp.group(5)) : 0));
+    var heard =
+        new Sender.Heard(Long.parseLong(stamp.group(2)), Long.parseLong(stamp.group(3)), patience);
+    return new Stamp(Long.parseLong(stamp.group(1)), Long.parseLong(stamp.group(4)), heard, timed);
   }
 
-  /** What is known of one call's delays. The handler's thread owns it. */
-  public final class Watch {
-    private final Call call;
+  /** Begins to hear a call's renewals. One without a stamp is never held up. */
+  public Watch watch(Call call) {
+    return new Watch(stampOf(call), Sender.hostOf(call.client()));
+  }
 
-    /** The position that the call's own updates of each zone had reached. */
-    private final Map<Name, Long> ownUpdates = new HashMap<>();
+  /** When one call's client was last known to wait. The handler's thread owns it. */
+  public final class Watch implements AutoCloseable {
+    private final @Nullable Stamp stamp;
+    private final Sender sender;
+    private volatile Sender.Heard heard;
 
-    private long patienceMs = STALL_MS;
-
-    /** The log's position when the client was last known to wait, if that is long ago. */
-    private long heldUpSince = NEVER;
-
-    private long bytesSinceStall;
-
-    private Watch(Call call) {
-      this.call = call;
+    private Watch(@Nullable Stamp stamp, long host) {
+      this.stamp = stamp;
+      heard = stamp == null ? Sender.Heard.ALWAYS : stamp.heard;
+      sender = new Sender(ThreadLocalRandom.current().nextLong(), host, () -> heard);
+      if (stamp != null) {
+        watches.put(stamp.call, this);
+      }
     }
 
-    /** The call's updates of these zones were saved by this position. */
-    void saved(Collection<Name> zones, long position) {
-      zones.forEach(zone -> ownUpdates.put(zone, position));
-    }
-
-    long position() {
-      return replica.peekPosition();
+    /** The log judges each command by this once more, as a command may be held up too. */
+    public Sender sender() {
+      return sender;
     }
 
     /**
-     * Refuses the call if it was held up, and another has given an order or updated one of these
-     * zones meanwhile.
-     *
-     * @param ownOrder gives the call's own number as an order, or 0
+     * Refuses the call if its client may have given up, and another has given an order or updated
+     * one of these zones meanwhile.
      */
-    public void requireNotOvertaken(Collection<Name> zones, LongSupplier ownOrder) {
-      if (heldUpSince == NEVER) {
+    public void requireNotOvertaken(Collection<Name> zones) {
+      if (stamp == null) {
         return;
       }
-      long number = ownOrder.getAsLong();
-      if (Call.await(
+      if (stamp.epoch != replica.epoch()) {
+        throw LastChanges.overtaken();
+      }
+      if (stillWaits() || !isOvertaken(zones)) {
+        return;
+      }
+      if (stamp.timed) {
+        for (long began = System.nanoTime();
+            !stillWaits() && System.nanoTime() - began < RENEWAL_WAIT_NANOS; ) {
+          LockSupport.parkNanos(LOOK_NANOS);
+        }
+      }
+      if (!stillWaits()) {
+        throw LastChanges.overtaken();
+      }
+    }
+
+    private boolean stillWaits() {
+      return heard.stillWaits(replica.clock().elapsed());
+    }
+
+    private boolean isOvertaken(Collection<Name> zones) {
+      Lease lease = changes.lease(sender);
+      return Call.await(
           replica
               .log()
               .barrier()
-              .thenApplyAsync(_ -> isOvertaken(zones, number), replica.loop()))) {
-        call.setHeader(OVERTAKEN, "true");
-        throw new Refusal(
-            Refusal.Reason.CONFLICT,
-            "this was held up on its way here, and could undo a change that was made meanwhile; send it again if you still want it");
-      }
+              .thenApplyAsync(_ -> changes.isOvertaken(lease, zones), replica.loop()));
     }
 
-    private boolean isOvertaken(Collection<Name> zones, long ownOrder) {
-      return changes.ofOrdersBut(ownOrder) > heldUpSince
-          || zones.stream()
-              .anyMatch(
-                  zone ->
-                      changes.ofZone(zone)
-                          > Math.max(heldUpSince, ownUpdates.getOrDefault(zone, heldUpSince)));
-    }
-
-    private final class TimedBody extends FilterInputStream {
-      TimedBody(InputStream body) {
-        super(body);
-      }
-
-      @Override
-      public int read(byte[] bytes, int offset, int length) throws IOException {
-        long position = position();
-        long began = System.nanoTime();
-        int read = in.read(bytes, offset, length);
-        bytesSinceStall += Math.max(0, read);
-        if ((System.nanoTime() - began) / 1_000_000 > patienceMs) {
-          heldUpSince = Math.min(heldUpSince, position);
-          bytesSinceStall = 0;
-        } else if (bytesSinceStall > RequestBody.IN_FLIGHT_BYTES) {
-          heldUpSince = NEVER; // the client has written since
-        }
-        return read;
+    @Override
+    public void close() {
+      if (stamp != null) {
+        watches.remove(stamp.call, this);
       }
     }
   }

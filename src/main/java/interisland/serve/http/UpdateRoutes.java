@@ -35,9 +35,6 @@ public final class UpdateRoutes implements RouteGroup {
   /** Long enough for the largest transaction; a lost majority fails much sooner. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
-  /** A batch's outcome, and the log's position then. */
-  private record Saved(Applied applied, long position) {}
-
   private final Updater updater;
   private final Pauses pauses;
   private final Stamps stamps;
@@ -50,7 +47,13 @@ public final class UpdateRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.post(PATH, call -> new Upload(call).run());
+    router.post(
+        PATH,
+        call -> {
+          try (Stamps.Watch delays = stamps.watch(call)) {
+            new Upload(call, delays).run();
+          }
+        });
   }
 
   /**
@@ -68,14 +71,14 @@ public final class UpdateRoutes implements RouteGroup {
     private int lastGoodLine;
     private long batchHeld;
     private long savingHeld;
-    private @Nullable CompletableFuture<Saved> saving;
+    private @Nullable CompletableFuture<Applied> saving;
     private List<Integer> savingLines = List.of();
     private List<Transaction> batch = new ArrayList<>();
     private List<Integer> batchLines = new ArrayList<>();
 
-    Upload(Call call) {
+    Upload(Call call, Stamps.Watch delays) {
       this.call = call;
-      delays = stamps.watch(call);
+      this.delays = delays;
     }
 
     void run() throws IOException {
@@ -156,11 +159,8 @@ public final class UpdateRoutes implements RouteGroup {
         readPastPauses();
         var _ = call.grant();
         call.requireClient();
-        delays.requireNotOvertaken(batch.stream().map(Transaction::zone).toList(), () -> 0);
-        saving =
-            updater
-                .apply(batch, call.permit())
-                .thenApply(done -> new Saved(done, delays.position()));
+        delays.requireNotOvertaken(batch.stream().map(Transaction::zone).distinct().toList());
+        saving = updater.apply(batch, call.permit(), delays.sender());
         savingLines = batchLines;
         savingHeld = batchHeld;
         batchHeld = 0;
@@ -185,9 +185,7 @@ public final class UpdateRoutes implements RouteGroup {
         return;
       }
       faultLine = savingLines.getFirst();
-      Saved saved = Call.await(saving, PATIENCE);
-      Applied result = saved.applied();
-      delays.saved(result.serials().keySet(), saved.position());
+      Applied result = Call.await(saving, PATIENCE);
       saving = null;
       call.release(savingHeld);
       applied += result.count();

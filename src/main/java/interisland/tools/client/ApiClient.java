@@ -34,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -294,17 +295,15 @@ public final class ApiClient {
     KeptBody kept = new KeptBody(body);
     for (int attempt = 1; ; attempt++) {
       Post post = beginPost(path);
-      URI server = post.server();
-      HttpURLConnection connection = post.connection();
       try {
-        return VIGIL.await(
+        return await(
+            post,
             () -> {
-              try (OutputStream out = connection.getOutputStream()) {
+              try (OutputStream out = post.connection.getOutputStream()) {
                 kept.writeTo(out);
               }
-              return read(server, connection);
-            },
-            () -> status(server.resolve("/healthz")).isPresent());
+              return read(post.server, post.connection);
+            });
       } catch (ApiException e) {
         if (!e.wasOvertaken()
             || e.body().path("applied").asLong(0) > 0
@@ -316,7 +315,28 @@ public final class ApiClient {
     }
   }
 
-  private record Post(URI server, HttpURLConnection connection) {}
+  private record Post(URI server, HttpURLConnection connection, Optional<Renewals.Stamp> stamp) {}
+
+  private Reply await(Post post, Callable<Reply> call) throws IOException {
+    BooleanSupplier replies = () -> status(post.server.resolve("/healthz")).isPresent();
+    if (post.stamp.isEmpty()) {
+      return VIGIL.await(call, replies);
+    }
+    Renewals.Trade trade =
+        last -> withHeader(Stamps.HEADER, last.header()).stamp(post.server).orElse(last);
+    try (Renewals renewals = new Renewals(post.stamp.get(), trade, post.connection::disconnect)) {
+      try {
+        return VIGIL.await(call, replies);
+      } catch (IOException e) {
+        // An update that met no majority in time may still be saved.
+        if (!(e instanceof ApiException refused)
+            || refused.status() == HttpURLConnection.HTTP_UNAVAILABLE) {
+          renewals.giveUp();
+        }
+        throw e;
+      }
+    }
+  }
 
   private Post beginPost(String path) throws IOException {
     List<String> causes = new ArrayList<>();
@@ -326,9 +346,10 @@ public final class ApiClient {
       connection.setChunkedStreamingMode(1 << 16);
       connection.setRequestProperty("Content-Type", "application/json");
       try {
-        stamp(server).ifPresent(stamp -> connection.setRequestProperty(Stamps.HEADER, stamp));
+        Optional<Renewals.Stamp> stamp = stamp(server);
+        stamp.ifPresent(first -> connection.setRequestProperty(Stamps.HEADER, first.header()));
         connection.connect();
-        return new Post(server, connection);
+        return new Post(server, connection, stamp);
       } catch (ApiException refused) {
         throw refused;
       } catch (IOException e) {
@@ -339,7 +360,7 @@ public final class ApiClient {
   }
 
   /** Empty without a token, and from a server that gives no stamps. */
-  private Optional<String> stamp(URI server) throws IOException {
+  private Optional<Renewals.Stamp> stamp(URI server) throws IOException {
     if (!headers.containsKey(AUTHORIZATION)) {
       return Optional.empty();
     }
@@ -350,8 +371,7 @@ public final class ApiClient {
       return Optional.empty();
     }
     JsonNode reply = read(server, connection).body();
-    long tookMs = (System.nanoTime() - began) / 1_000_000;
-    return reply.path("stamp").stringValueOpt().map(stamp -> stamp + ", " + tookMs);
+    return reply.path("stamp").stringValueOpt().map(text -> Renewals.Stamp.of(text, began));
   }
 
   private List<URI> healthyFirst() {

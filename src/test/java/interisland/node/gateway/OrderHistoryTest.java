@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.MemoryStore;
 import interisland.federation.trust.Curves;
+import interisland.origin.update.Lease;
 import org.junit.jupiter.api.Test;
 
 class OrderHistoryTest {
@@ -11,7 +12,9 @@ class OrderHistoryTest {
   void theOldestOrdersGiveWayAndALateOutcomeBringsNoneBack() {
     OrderHistory history = Offline.island("earth", new MemoryStore(), Curves.REAL, 0).orders();
     for (int i = 0; i < OrderHistory.KEPT + 2; i++) {
-      history.apply(new OrderCommand.Given("hide", "ops", "10.0.0.1", "earth-1"));
+      history.apply(
+          new OrderCommand.Begun(
+              new OrderCommand.Given("hide", "ops", "10.0.0.1", "earth-1"), Lease.NONE));
     }
     history.apply(new OrderCommand.Ended(2, "done"));
     history.apply(new OrderCommand.Ended(3, "done"));

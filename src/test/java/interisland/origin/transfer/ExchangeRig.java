@@ -57,8 +57,7 @@ final class ExchangeRig {
   final LocalReplica replica =
       new LocalReplica("earth", new ZoneTables(), scheduler, () -> this.now);
   final StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
-  KeyedExchange.Updates updater =
-      (_, _, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
+  KeyedExchange.Updates updater = (_, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final Transfers transfers =
       new Transfers(
           replica,
@@ -72,6 +71,7 @@ final class ExchangeRig {
               List.of(),
               List.of(
                   key("ops.", Grant.everything("ops.")),
+                  key("other.", Grant.everything("other.")),
                   key(
                       "mars.",
                       new Grant(
@@ -81,8 +81,7 @@ final class ExchangeRig {
                       new Grant("reader.", Set.of(Right.TRANSFER), List.of(ZonePattern.ALL)))),
               List.of()),
           (_, _) -> false,
-          (message, client, connection, inTime, permit) ->
-              updater.update(message, client, connection, inTime, permit),
+          (message, arrival, inTime, permit) -> updater.update(message, arrival, inTime, permit),
           transfers,
           Notifications.NONE,
           loop,
@@ -100,6 +99,19 @@ final class ExchangeRig {
     @Override
     public OptionalLong silenceEndedAt() {
       return silenceEndedAt;
+    }
+
+    OptionalLong openedAt = OptionalLong.empty();
+    boolean closing;
+
+    @Override
+    public OptionalLong openedAt() {
+      return openedAt;
+    }
+
+    @Override
+    public void takeNoMore() {
+      closing = true;
     }
 
     @Override

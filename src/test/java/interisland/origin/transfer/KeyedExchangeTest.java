@@ -42,7 +42,7 @@ class KeyedExchangeTest {
   KeyedExchangeTest() {
     rig.create(1, List.of());
     rig.updater =
-        (message, _, _, _, _) -> {
+        (message, _, _, _) -> {
           applied.add(message);
           return CompletableFuture.completedFuture(Rcode.NOERROR);
         };
@@ -174,7 +174,7 @@ class KeyedExchangeTest {
   @Test
   void anUpdateWhoseFateIsUnknownIsNotRefused() throws IOException {
     rig.updater =
-        (_, _, _, _, _) ->
+        (_, _, _, _) ->
             CompletableFuture.failedFuture(new Refusal(Refusal.Reason.UNAVAILABLE, "no leader"));
     assertThat(rig.rcode(update(), KEY)).isEqualTo(Rcode.SERVFAIL);
   }
@@ -204,7 +204,7 @@ class KeyedExchangeTest {
   @Test
   void aRefusedUpdateKeepsItsCodeWhenItsReasonDoesNotFit() throws IOException {
     rig.updater =
-        (_, _, _, _, _) ->
+        (_, _, _, _) ->
             CompletableFuture.failedFuture(new Refusal(Refusal.Reason.INVALID, "é".repeat(500)));
     Message update = update();
     update.addRecord(new OPTRecord(512, 0, 0), Section.ADDITIONAL);
@@ -267,7 +267,7 @@ class KeyedExchangeTest {
 
   @Test
   void requestsThatAwaitTheirRepliesAreBounded() throws IOException {
-    rig.updater = (_, _, _, _, _) -> new CompletableFuture<>();
+    rig.updater = (_, _, _, _) -> new CompletableFuture<>();
     byte[] request = large(KEY, 65_280, new byte[64_000]);
     for (int i = 0; i < 600; i++) {
       var _ = rig.exchange.handle(request, new Client());

@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.cluster.state.IslandState;
@@ -10,6 +11,8 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.transfer.ExchangeRig.Client;
+import interisland.origin.update.Sender;
+import interisland.origin.update.Transaction;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
 import interisland.zone.ZoneInfo;
@@ -48,6 +51,7 @@ class ResentUpdateTest {
   private final IslandState state = rig.replica.state;
   private final UpdateSubject subject = state.add(new UpdateSubject(state, rig.ledger, _ -> false));
   private int ids;
+  private String keyName = "ops.";
 
   @BeforeEach
   void createZone() {
@@ -174,8 +178,7 @@ class ResentUpdateTest {
     var paused =
         rig.updater.update(
             new Message(first),
-            CLIENT,
-            Updater.NO_CONNECTION,
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
             () -> {
               rig.now = Duration.ofMinutes(16).toMillis();
               unsignedUpdate();
@@ -185,7 +188,10 @@ class ResentUpdateTest {
     assertThatThrownBy(() -> rig.replica.await(paused)).hasMessageContaining("too long");
     var expired =
         rig.updater.update(
-            new Message(first), CLIENT, Updater.NO_CONNECTION, () -> false, () -> {});
+            new Message(first),
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+            () -> false,
+            () -> {});
     assertThatThrownBy(() -> rig.replica.await(expired)).hasMessageContaining("too long");
     assertThat(printer()).containsExactly(address(2));
   }
@@ -283,6 +289,77 @@ class ResentUpdateTest {
     assertThat(send(moveAt(-40, 1), client)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-200, 0, 200})
+  void aDelayedDatagramDoesNotUndoItsHostsLaterUpdateByAnotherKey(int skewS) throws IOException {
+    byte[] delayed = moveAt(skewS, 1);
+    keyName = "other.";
+    assertThat(send(at(skewS + 2, update -> update.delete(PRINTER.toDnsjava())), udp())).isZero();
+
+    assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+  }
+
+  @Test
+  void norItsLaterOneByHttp() throws IOException {
+    byte[] delayed = moveAt(0, 1);
+    byte[] otherName = at(0, update -> update.add(record("b.earth. 60 TXT b")));
+    pass(3);
+    deleteByHttp(CLIENT);
+    pass(3);
+
+    assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+    assertThat(send(otherName, udp())).isZero();
+    assertThat(send(moveAt(0, 2), udp())).isZero();
+  }
+
+  @Test
+  @KnownBug("fast-clock-datagram")
+  void thoughItsClockIsFast() throws IOException {
+    byte[] delayed = moveAt(6, 1);
+    pass(3);
+    deleteByHttp(CLIENT);
+    pass(3);
+
+    assertThat(send(delayed, udp())).as("fast-clock-datagram").isEqualTo(Rcode.SERVFAIL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 0, 40})
+  void whatLayInANewConnectionUndoesNothingThoughItStallsTwice(int skewS) throws IOException {
+    Client stalled = new Client();
+    stalled.openedAt = OptionalLong.of(rig.loop.nanos());
+    byte[] first = moveAt(skewS, 1);
+    pass(5);
+    deleteByHttp(InetAddress.getByName("127.0.0.2"));
+    stalled.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
+    assertThat(send(first, stalled)).isEqualTo(Rcode.SERVFAIL);
+    byte[] second = moveAt(skewS, 2);
+    pass(5);
+    deleteByHttp(InetAddress.getByName("127.0.0.2"));
+    stalled.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
+
+    assertThat(send(second, stalled)).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+    assertThat(stalled.closing).isTrue();
+    assertThat(send(moveAt(skewS, 3), new Client())).as("on a new connection").isZero();
+  }
+
+  private void pass(int seconds) {
+    rig.scheduler.runFor(seconds * 1000L);
+    rig.now += seconds * 1000L;
+    rig.wallTime = rig.wallTime.plusSeconds(seconds);
+  }
+
+  private void deleteByHttp(InetAddress from) {
+    var deletion = new Transaction(ExchangeRig.EARTH, List.of(address(1)), List.of());
+    var sender = new Sender(1, Sender.hostOf(from), () -> Sender.Heard.ALWAYS);
+    var updater = new Updater(subject, rig.replica);
+    assertThat(rig.replica.await(updater.apply(List.of(deletion), () -> {}, sender)).count())
+        .isOne();
+  }
+
   private void endSilence(Client client) {
     rig.scheduler.runFor(2000);
     client.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
@@ -309,7 +386,7 @@ class ResentUpdateTest {
     update.setTSIG(
         new TSIG(
             TSIG.HMAC_SHA256,
-            Name.of("ops.").toDnsjava(),
+            Name.of(keyName).toDnsjava(),
             new SecretKeySpec(ExchangeRig.SECRET, "HmacSHA256"),
             Clock.fixed(rig.wallTime.plusSeconds(seconds), ZoneOffset.UTC)));
     return update.toWire(Message.MAXLENGTH);
@@ -319,8 +396,7 @@ class ResentUpdateTest {
     rig.replica.await(
         rig.updater.update(
             new Update(ExchangeRig.EARTH.toDnsjava()),
-            CLIENT,
-            Updater.NO_CONNECTION,
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
             () -> true,
             () -> {}));
   }
@@ -328,6 +404,7 @@ class ResentUpdateTest {
   private List<Page.Row> rows() {
     List<Page.Row> rows = new ArrayList<>();
     Page.walk(state.store(), new byte[] {(byte) Keyspace.UPDATE.code()}, rows::add);
+    rows.removeIf(row -> row.key()[1] >= 7); // LastChangesTest sees to these
     return rows;
   }
 

@@ -357,8 +357,7 @@ class UpdaterTest {
                 replica.await(
                     updater.update(
                         new Update(name("mars.")),
-                        CLIENT,
-                        Updater.NO_CONNECTION,
+                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
                         () -> true,
                         () -> {})))
         .hasMessageContaining("there is no zone mars.")
@@ -368,15 +367,18 @@ class UpdaterTest {
                 replica.await(
                     updater.update(
                         new Update(name("luna.")),
-                        CLIENT,
-                        Updater.NO_CONNECTION,
+                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
                         () -> true,
                         () -> {})))
         .hasMessageContaining("belongs to the island luna")
         .satisfies(refusedAs(Refusal.Reason.FORBIDDEN));
     assertThat(
             replica.await(
-                updater.update(new Message(), CLIENT, Updater.NO_CONNECTION, () -> true, () -> {})))
+                updater.update(
+                    new Message(),
+                    new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+                    () -> true,
+                    () -> {})))
         .isEqualTo(Rcode.FORMERR);
   }
 
@@ -410,7 +412,9 @@ class UpdaterTest {
       Update update = new Update(name("earth."));
       update.present(name(i == 0 ? "earth." : "h" + (i - 1) + ".earth."));
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
-      results.add(updater.update(update, CLIENT, Updater.NO_CONNECTION, () -> true, () -> {}));
+      results.add(
+          updater.update(
+              update, new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0), () -> true, () -> {}));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -430,7 +434,10 @@ class UpdaterTest {
     try {
       return replica.await(
           updater.update(
-              new Message(update.toWire()), CLIENT, Updater.NO_CONNECTION, () -> true, () -> {}));
+              new Message(update.toWire()),
+              new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+              () -> true,
+              () -> {}));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -470,15 +477,25 @@ class UpdaterTest {
     Name wrap = Name.of("wrap.");
     var first =
         updater.update(
-            adding("earth.", "host.earth. 1 A 1.1.1.1"), CLIENT, 7, () -> true, () -> {});
+            adding("earth.", "host.earth. 1 A 1.1.1.1"),
+            new Updater.Arrival(CLIENT, 7, 0),
+            () -> true,
+            () -> {});
     var second =
         updater.update(
-            adding("wrap.", "alias.wrap. 1 CNAME host.earth."), CLIENT, 7, () -> true, () -> {});
+            adding("wrap.", "alias.wrap. 1 CNAME host.earth."),
+            new Updater.Arrival(CLIENT, 7, 0),
+            () -> true,
+            () -> {});
     Transaction other =
         new Transaction(wrap, List.of(), List.of(RecordText.parse("b.wrap. 1 TXT x")));
     var bothZones = updater.apply(List.of(add(SECOND), other));
     replica.await(
-        updater.update(adding("wrap.", "a.wrap. 1 TXT x"), CLIENT, 8, () -> true, () -> {}));
+        updater.update(
+            adding("wrap.", "a.wrap. 1 TXT x"),
+            new Updater.Arrival(CLIENT, 8, 0),
+            () -> true,
+            () -> {}));
     assertThat(apply(other).count()).isOne();
     assertThat(List.of(large, first, second, bothZones)).noneMatch(CompletableFuture::isDone);
     replica.await(second);
@@ -586,8 +603,8 @@ class UpdaterTest {
   void whatWaitsItsTurnIsNotSavedOnceItsCallerHasLostTheRight() {
     var first = updater.apply(List.of(large("a")));
     awaitBusy();
-    var second = updater.apply(List.of(large("b")), this::requireRight);
-    var small = updater.apply(List.of(add(SECOND)), this::requireRight);
+    var second = updater.apply(List.of(large("b")), this::requireRight, Sender.UNKNOWN);
+    var small = updater.apply(List.of(add(SECOND)), this::requireRight, Sender.UNKNOWN);
     revoked = true;
 
     assertThat(replica.await(first).count()).isEqualTo(1);
@@ -598,7 +615,7 @@ class UpdaterTest {
 
   @Test
   void aLargeTransactionEndsHalfWayOnceItsCallerHasLostTheRight() {
-    var large = updater.apply(List.of(large("a")), this::requireRight);
+    var large = updater.apply(List.of(large("a")), this::requireRight, Sender.UNKNOWN);
     assertThat(scheduler.runUntil(() -> ledger.piece(EARTH, 1, 1) != null, 10_000)).isTrue();
     revoked = true;
 

@@ -85,7 +85,7 @@ final class SocketIsland implements AutoCloseable {
           new KeyedExchange(
               access,
               (_, _) -> false,
-              (_, _, _, inTime, _) ->
+              (_, _, inTime, _) ->
                   CompletableFuture.completedFuture(
                       inTime.getAsBoolean() ? Rcode.NOERROR : Rcode.SERVFAIL),
               transfers,

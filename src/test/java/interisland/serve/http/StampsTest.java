@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.tools.client.ApiClient;
@@ -72,6 +73,43 @@ class StampsTest {
   }
 
   @Test
+  void norDoesOneThatTricklesIn() throws IOException {
+    try (Socket socket = begin(stamp(), ADD.length())) {
+      for (int i = 0; i < ADD.length(); i++) {
+        socket.getOutputStream().write(ADD.charAt(i));
+        pause(STALL_MS / ADD.length() + 1);
+        if (i == 3) {
+          update(DELETE);
+        }
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(Stamps.OVERTAKEN);
+    }
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  @KnownBug("killed-client")
+  void norOneThatArrivesWhileItsStampHolds() throws IOException {
+    assertThat(send(stamp(), () -> update(DELETE), "", () -> {}, ADD))
+        .as("killed-client")
+        .contains(Stamps.OVERTAKEN);
+  }
+
+  @Test
+  void aClientThatGivesUpWaitsUntilItsStampHasRunOut() {
+    long began = System.nanoTime();
+    ApiClient.Body broken =
+        _ -> {
+          throw new IOException("gone");
+        };
+
+    assertThatThrownBy(() -> client.post(UpdateRoutes.PATH, broken)).hasMessage("gone");
+    assertThat((System.nanoTime() - began) / 1_000_000)
+        .isGreaterThanOrEqualTo(Stamps.patienceMs(0));
+  }
+
+  @Test
   void aLateCallIsAppliedIfOnlyItHasChangedTheZone() throws IOException {
     String half = ADD.repeat(7000);
     Runnable idle = () -> pause(STALL_MS);
@@ -130,23 +168,23 @@ class StampsTest {
   /** Sends a call whose head and last part each wait for something. */
   private String send(String stamp, Runnable before, String first, Runnable between, String last)
       throws IOException {
-    String head =
-        "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n"
-            .formatted(
-                UpdateRoutes.PATH,
-                LiveIsland.TOKEN,
-                Stamps.HEADER,
-                stamp,
-                first.length() + last.length());
-    try (Socket socket =
-        new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort())) {
-      before.run();
-      socket.getOutputStream().write((head + first).getBytes(UTF_8));
+    before.run();
+    try (Socket socket = begin(stamp, first.length() + last.length())) {
+      socket.getOutputStream().write(first.getBytes(UTF_8));
       pause(500);
       between.run();
       socket.getOutputStream().write(last.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private Socket begin(String stamp, int length) throws IOException {
+    String head =
+        "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(UpdateRoutes.PATH, LiveIsland.TOKEN, Stamps.HEADER, stamp, length);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort());
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    return socket;
   }
 
   private void stall(String meanwhile) {

@@ -1,0 +1,133 @@
+package interisland.origin.update;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import interisland.base.codec.ByteWriter;
+import interisland.base.store.Keyspace;
+import interisland.base.store.Page;
+import interisland.base.time.Scheduler;
+import interisland.cluster.state.Command;
+import interisland.cluster.state.LocalReplica;
+import interisland.dns.Name;
+import interisland.dns.Rr;
+import interisland.node.gateway.OrderCommand;
+import interisland.node.gateway.OrderHistory;
+import interisland.origin.update.UpdateCommand.Requests;
+import interisland.ticket.Island;
+import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneTables;
+import interisland.zone.file.RecordText;
+import interisland.zone.journal.StoredLedger;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that passed their gateway's last look, and were then held up before the log. */
+class LastChangesTest {
+  private static final Name APEX = Name.of("earth.");
+  private static final Rr RECORD = RecordText.parse("a.earth. 60 A 192.0.2.1");
+  private static final Transaction ADD = new Transaction(APEX, List.of(), List.of(RECORD));
+  private static final Transaction DELETE = new Transaction(APEX, List.of(RECORD), List.of());
+
+  private long now = 1000;
+  private final LocalReplica replica =
+      new LocalReplica("earth", new ZoneTables(), new Scheduler(), () -> now);
+  private final StoredLedger ledger =
+      new StoredLedger(replica.state.store(), replica.state.zones());
+  private final LastChanges changes =
+      replica.state.add(new UpdateSubject(replica.state, ledger, _ -> false)).lastChanges();
+  private int senders;
+
+  @BeforeEach
+  void createZone() {
+    replica.state.add(new OrderHistory(replica.state, changes));
+    replica.state.keep(() -> {}, ledger::reload);
+    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    replica.entry(() -> ledger.create(Island.build("earth.", 1), info, LocalReplica.EPOCH));
+  }
+
+  @Test
+  void anUpdateIsRefusedOnlyIfAnotherCameAfterItsLeaseHadEnded(@TempDir Path folder)
+      throws IOException {
+    Lease early = lease();
+    Lease late = lease();
+    now += 1900;
+    assertThat(update(DELETE, lease())).isOne();
+    assertThat(update(ADD, early)).isOne();
+    now += 200;
+    assertThat(update(DELETE, lease())).isOne();
+    replica.restart(folder);
+
+    assertThat(update(ADD, late)).isZero();
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void soIsALargeTransaction() {
+    Lease late = lease();
+    now += 2100;
+    update(DELETE, lease());
+    long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
+
+    Object result = propose(new UpdateCommand.Part(id, 0, true, ADD.toPart(null), late)).getFirst();
+    assertThat(((Applied) result).refusal()).matches(LastChanges::wasOvertaken);
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void soIsAnOrder() {
+    byte[] enclosed = replica.state.enclose(requests(ADD, Lease.NONE));
+    var late = new OrderCommand.First(lease(), List.of(APEX), enclosed);
+    now += 2100;
+    update(DELETE, lease());
+
+    assertThatThrownBy(() -> propose(late)).hasMessageContaining("held up");
+    assertThat(hasName()).isFalse();
+    propose(new OrderCommand.First(lease(), List.of(APEX), enclosed));
+    assertThat(hasName()).isTrue();
+  }
+
+  @Test
+  void oldRowsGoAndWhatIsOlderStillIsRefused() {
+    Lease late = lease();
+    now += 2100;
+    update(DELETE, lease());
+    for (int generation = 0; generation < 2; generation++) {
+      now += 11 * 60_000;
+      replica.entry(() -> changes.ordered(late));
+    }
+
+    List<Page.Row> rows = new ArrayList<>();
+    Page.walk(replica.state.store(), Keyspace.UPDATE.key(8).toBytes(), rows::add);
+    assertThat(rows).as("the two orders").hasSize(2);
+    assertThat(update(ADD, late)).isZero();
+  }
+
+  private Lease lease() {
+    var heard = new Sender.Heard(replica.state.peekPosition(), now, 2000);
+    return changes.lease(new Sender(++senders, 1, () -> heard));
+  }
+
+  private static Requests requests(Transaction change, Lease lease) {
+    ByteWriter out = lease.write(new ByteWriter()).u8(Requests.TRANSACTIONS);
+    change.write(out);
+    return new Requests(List.of(out.toBytes()));
+  }
+
+  private int update(Transaction change, Lease lease) {
+    return ((Applied) propose(requests(change, lease)).getFirst()).count();
+  }
+
+  private <R> R propose(Command<R> command) {
+    return replica.await(replica.state.propose(command));
+  }
+
+  private boolean hasName() {
+    return !replica.latest().zones().get(APEX).at(RECORD.owner()).isEmpty();
+  }
+}
