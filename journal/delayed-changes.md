@@ -76,7 +76,8 @@ A change carries a `Lease`: when its client was last known to wait. `LastChanges
 | Learn a UDP client's clock from its earlier updates | A delayed burst teaches the wrong clock with its first update, and so lets the rest in. |
 | Answer a doubtful datagram with TC, to draw a handshake | Some DHCP servers never use TCP. A fast clock's late datagram does not look doubtful either. |
 
-A lease has both a log position and a time. A gateway that has just started counts up to 10 s less than the others, so by time alone all its calls in a busy zone would be refused. It takes the latest stored time if that is later.
+A lease has a log position, an elapsed time and a mission time. The first version had no mission time, and failed 4 simulated seeds of 40: a gateway that has just started counts up to 10 s less than the others, so it took an old stamp for new. One that also has a slow clock still can, and the story passes such a gateway over.
+A live lease is counted from the latest stored change if that is later, or a gateway whose clock lags would have all its calls refused in a busy zone.
 An order's first command travels inside another, which makes the check. A stale stamp's call waits 10 s for a renewal before it is refused, since in a tunnel the renewals queue behind the call's own body.
 
 Two cases are left, each with a test that is expected to fail. A client that dies cannot wait out its lease. A fast clock's late datagram has the bytes of a right clock's new one.

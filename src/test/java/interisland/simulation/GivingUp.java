@@ -41,9 +41,7 @@ final class GivingUp implements Story {
 
   private void add(Machine machine) {
     StateContext state = machine.gateway().island().state();
-    var heard =
-        new Sender.Heard(
-            state.peekPosition(), state.clock().elapsed(), state.clock().during(PATIENCE_MS));
+    var heard = Sender.Heard.ago(state.peekPosition(), state.clock(), 0, PATIENCE_MS);
     var addition =
         new Addition(
             zones.newAddress(Workload.below("n" + ++additions, apex)),
@@ -67,11 +65,21 @@ final class GivingUp implements Story {
   @Override
   public void use() {
     if (!givenUp.isEmpty() && givenUp.getFirst().runsOutAtMs < zones.world.millis()) {
-      zones.desk(home).ifPresent(machine -> delete(machine, givenUp.removeFirst()));
+      desk(givenUp.getFirst()).ifPresent(machine -> delete(machine, givenUp.removeFirst()));
     } else {
       order();
     }
     check();
+  }
+
+  /** Passes over a gateway that started with a slow clock, and cannot know that time has passed. */
+  private Optional<Machine> desk(Addition addition) {
+    Sender.Heard heard = addition.sender.heard().get();
+    return zones
+        .desk(home)
+        .filter(
+            machine ->
+                machine.gateway().island().state().clock().now() > heard.time() + heard.patience());
   }
 
   private void delete(Machine machine, Addition addition) {
@@ -83,7 +91,7 @@ final class GivingUp implements Story {
           if (result.count() == 1) {
             deleted.add(addition.record.owner());
             if (addition.inNetwork) {
-              zones.desk(home).ifPresent(other -> send(other, addition));
+              desk(addition).ifPresent(other -> send(other, addition));
             }
           }
         });

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
+import interisland.base.time.MissionClock;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import java.util.ArrayList;
@@ -35,20 +36,25 @@ public final class LastChanges {
   /** Twice the usual fudge of a signature, in the clocks' tolerances of 30 s. */
   private static final int GENERATION_TOLERANCES = 20;
 
-  /** A change's place in the log and in elapsed time. Neither falls from one change to the next. */
-  private record Mark(long position, long time) {
-    static final Mark NONE = new Mark(0, Long.MIN_VALUE);
+  /** A change's place in the log, in elapsed time and in mission time. */
+  private record Mark(long position, long elapsed, long time) {
+    static final Mark NONE = new Mark(0, Long.MIN_VALUE, Long.MIN_VALUE);
 
     static Mark read(ByteReader in) {
-      return new Mark(in.varint(), in.u64());
+      return new Mark(in.varint(), in.u64(), in.u64());
     }
 
     ByteWriter write(ByteWriter out) {
-      return out.varint(position).u64(time);
+      return out.varint(position).u64(elapsed).u64(time);
+    }
+
+    /** A mark that is past every lease that this one or the earlier one is. */
+    Mark after(Mark earlier) {
+      return new Mark(position, Math.max(elapsed, earlier.elapsed), Math.max(time, earlier.time));
     }
 
     boolean isPast(Lease lease) {
-      return position > lease.position() && time > lease.time();
+      return position > lease.position() && (elapsed > lease.elapsed() || time > lease.time());
     }
   }
 
@@ -97,15 +103,19 @@ public final class LastChanges {
   /** The lease of a command that is about to be proposed. Any thread may call. */
   public Lease lease(Sender sender) {
     Sender.Heard heard = sender.heard().get();
-    long now = replica.clock().elapsed();
-    long time;
-    if (heard.stillWaits(now)) {
-      // A gateway that has just started may count some seconds less than the others.
-      time = Math.max(now, current().latest.time) + heard.at() + heard.patience() - now;
+    MissionClock clock = replica.clock();
+    Mark now = new Mark(0, clock.elapsed(), clock.now());
+    long left = heard.left(clock);
+    Mark end;
+    if (left >= 0) {
+      // Counted from the latest change, in case another gateway's clock is ahead of this one's.
+      Mark from = now.after(current().latest);
+      end = new Mark(0, from.elapsed + left, from.time + left);
     } else {
-      time = heard.position() == 0 ? heard.at() : Long.MIN_VALUE;
+      end = heard.position() == 0 ? new Mark(0, heard.elapsed(), heard.time()) : Mark.NONE;
     }
-    return new Lease(sender.id(), sender.host(), now, heard.position(), time);
+    return new Lease(
+        sender.id(), sender.host(), now.elapsed, heard.position(), end.elapsed, end.time);
   }
 
   /** Whether another has given an order, or updated one of these zones, past a call's lease. */
@@ -213,7 +223,7 @@ public final class LastChanges {
     long elapsed = replica.elapsed();
     long tolerance = replica.toleranceMs();
     Head now = head;
-    if (now.epoch != replica.epoch() || now.latest.time > elapsed + 2 * tolerance) {
+    if (now.epoch != replica.epoch() || now.latest.elapsed > elapsed + 2 * tolerance) {
       finishEntry();
       replica.store().deletePrefix(Keyspace.UPDATE.key(ROWS).toBytes());
       now = new Head(replica.epoch(), 1, elapsed, Mark.NONE, Mark.NONE, Mark.NONE);
@@ -222,11 +232,19 @@ public final class LastChanges {
       replica.store().deletePrefix(Keyspace.UPDATE.key(ROWS).u64(now.generation - 1).toBytes());
       now = new Head(now.epoch, now.generation + 1, elapsed, now.latest, now.latest, now.older);
     }
-    long time = Math.clamp(lease.at(), elapsed, elapsed + tolerance);
-    Mark mark = new Mark(replica.position(), Math.max(time, now.latest.time));
-    head = new Head(now.epoch, now.generation, now.began, mark, now.older, now.forgotten);
+    Mark mark = markOf(lease);
+    head =
+        new Head(
+            now.epoch, now.generation, now.began, mark.after(now.latest), now.older, now.forgotten);
     Last before = last(now.generation, subject);
-    unwritten.put(subject, new Last(lease.sender(), mark, before.notBy(lease.sender())));
+    unwritten.put(
+        subject, new Last(lease.sender(), mark.after(before.own), before.notBy(lease.sender())));
+  }
+
+  private Mark markOf(Lease lease) {
+    long agreed = replica.elapsed();
+    long elapsed = Math.clamp(lease.at(), agreed, agreed + replica.toleranceMs());
+    return new Mark(replica.position(), elapsed, replica.time());
   }
 
   private void put(Subject subject, Lease lease, boolean signed) {
@@ -235,7 +253,7 @@ public final class LastChanges {
         .store()
         .put(
             key(now.generation, subject).u64(lease.host()).u8(signed ? 1 : 0).toBytes(),
-            now.latest.write(new ByteWriter()).toBytes());
+            markOf(lease).write(new ByteWriter()).toBytes());
   }
 
   private boolean isPast(Subject subject, Lease lease) {

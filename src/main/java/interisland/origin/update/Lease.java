@@ -4,21 +4,21 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 
 /**
- * What a change carries into the log about its {@link Sender}. Another's change that lies past both
- * {@code position} and {@code time} may have been made after the sender gave up, so this one must
- * not follow it. See {@link LastChanges}.
+ * What a change carries into the log about its {@link Sender}. Another's change that lies past
+ * {@code position}, and past {@code elapsed} or {@code time}, may have been made after the sender
+ * gave up, so this one must not follow it. See {@link LastChanges}.
  *
  * @param at the elapsed time at which the change was proposed
  */
-public record Lease(long sender, long host, long at, long position, long time) {
+public record Lease(long sender, long host, long at, long position, long elapsed, long time) {
   /** Nothing overtakes it. */
-  public static final Lease NONE = new Lease(0, 0, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+  public static final Lease NONE = new Lease(0, 0, 0, Long.MAX_VALUE, 0, 0);
 
   static Lease read(ByteReader in) {
-    return new Lease(in.u64(), in.u64(), in.u64(), in.u64(), in.u64());
+    return new Lease(in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64());
   }
 
   ByteWriter write(ByteWriter out) {
-    return out.u64(sender).u64(host).u64(at).u64(position).u64(time);
+    return out.u64(sender).u64(host).u64(at).u64(position).u64(elapsed).u64(time);
   }
 }

@@ -2,6 +2,7 @@ package interisland.origin.update;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.Sha256;
+import interisland.base.time.MissionClock;
 import java.net.InetAddress;
 import java.util.function.Supplier;
 
@@ -17,17 +18,27 @@ public record Sender(long id, long host, Supplier<Heard> heard) {
   public static final Sender UNKNOWN = new Sender(0, 0, () -> Heard.ALWAYS);
 
   /**
-   * When a client was last known to wait.
+   * When a client was last known to wait. Both kinds of time are kept, since the elapsed time of a
+   * gateway that has just started lags, and its mission time may be set back.
    *
    * @param position the log's position then, or 0 if that is not known
-   * @param at the elapsed time then
-   * @param patience for how much elapsed time it is taken to go on waiting
+   * @param patience for how much mission time it is taken to go on waiting
    */
-  public record Heard(long position, long at, long patience) {
-    public static final Heard ALWAYS = new Heard(Long.MAX_VALUE, 0, 0);
+  public record Heard(long position, long elapsed, long time, long patience) {
+    public static final Heard ALWAYS = new Heard(Long.MAX_VALUE, 0, 0, 0);
 
-    public boolean stillWaits(long now) {
-      return position == Long.MAX_VALUE || Math.abs(now - at) <= patience;
+    /** For a client that was heard so many real milliseconds ago. */
+    public static Heard ago(long position, MissionClock clock, long ageMs, long patienceMs) {
+      long age = clock.during(ageMs);
+      return new Heard(
+          position, clock.elapsed() - age, clock.now() - age, clock.during(patienceMs));
+    }
+
+    /** For how much longer the client is taken to wait. It is negative once that has ended. */
+    public long left(MissionClock clock) {
+      return position == Long.MAX_VALUE
+          ? 0
+          : patience - Math.max(Math.abs(clock.elapsed() - elapsed), Math.abs(clock.now() - time));
     }
   }
 

@@ -216,11 +216,7 @@ public final class Updater {
       Message message, Arrival arrival, BooleanSupplier inTime, Runnable right) {
     long connection = arrival.connection();
     long host = Sender.hostOf(arrival.client());
-    var heard =
-        new Sender.Heard(
-            0,
-            replica.clock().elapsed() - replica.clock().during(arrival.ageMs()),
-            replica.clock().during(SIGNED_PATIENCE_MS));
+    var heard = Sender.Heard.ago(0, replica.clock(), arrival.ageMs(), SIGNED_PATIENCE_MS);
     Supplier<Lease> permit = permit(right, new Sender(host, host, () -> heard));
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {

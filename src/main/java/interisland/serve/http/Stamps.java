@@ -31,9 +31,12 @@ public final class Stamps implements RouteGroup {
   /** Marks the refusal, which a client that still wants the change answers with a new stamp. */
   public static final String OVERTAKEN = "Interisland-Overtaken";
 
-  /** The epoch, the log position, the elapsed time, and a number that renewals keep. */
+  /**
+   * The epoch, the log position, the elapsed and mission times, and a number that renewals keep.
+   */
   private static final Pattern STAMP =
-      Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:, *(\\d{1,18}))?");
+      Pattern.compile(
+          "(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})(?:, *(\\d{1,18}))?");
 
   private static final long LEAST_PATIENCE_MS = 2000;
   private static final long MOST_EXTRA_MS = 10_000;
@@ -77,7 +80,7 @@ public final class Stamps implements RouteGroup {
     long number = last == null ? ThreadLocalRandom.current().nextLong(1L << 59) : last.call;
     String stamp =
         replica.epoch() + "-" + replica.peekPosition() + "-" + replica.clock().elapsed() + "-";
-    call.json(200, Map.of("stamp", stamp + number));
+    call.json(200, Map.of("stamp", stamp + replica.clock().now() + "-" + number));
   }
 
   private @Nullable Stamp stampOf(Call call) {
@@ -89,11 +92,15 @@ public final class Stamps implements RouteGroup {
     if (!stamp.matches()) {
       throw Refusal.invalid("the header " + HEADER + " needs a stamp from " + PATH);
     }
-    boolean timed = stamp.group(5) != null;
-    long patience = replica.clock().during(patienceMs(timed ? Long.parseLong(stamp.group(5)) : 0));
+    boolean timed = stamp.group(6) != null;
+    long patience = replica.clock().during(patienceMs(timed ? Long.parseLong(stamp.group(6)) : 0));
     var heard =
-        new Sender.Heard(Long.parseLong(stamp.group(2)), Long.parseLong(stamp.group(3)), patience);
-    return new Stamp(Long.parseLong(stamp.group(1)), Long.parseLong(stamp.group(4)), heard, timed);
+        new Sender.Heard(
+            Long.parseLong(stamp.group(2)),
+            Long.parseLong(stamp.group(3)),
+            Long.parseLong(stamp.group(4)),
+            patience);
+    return new Stamp(Long.parseLong(stamp.group(1)), Long.parseLong(stamp.group(5)), heard, timed);
   }
 
   /** Begins to hear a call's renewals. One without a stamp is never held up. */
@@ -147,7 +154,7 @@ public final class Stamps implements RouteGroup {
     }
 
     private boolean stillWaits() {
-      return heard.stillWaits(replica.clock().elapsed());
+      return heard.left(replica.clock()) >= 0;
     }
 
     private boolean isOvertaken(Collection<Name> zones) {

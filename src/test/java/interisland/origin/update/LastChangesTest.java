@@ -109,7 +109,7 @@ class LastChangesTest {
   }
 
   private Lease lease() {
-    var heard = new Sender.Heard(replica.state.peekPosition(), now, 2000);
+    var heard = new Sender.Heard(replica.state.peekPosition(), now, now, 2000);
     return changes.lease(new Sender(++senders, 1, () -> heard));
   }
 
