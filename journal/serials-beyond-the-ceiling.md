@@ -46,7 +46,14 @@ A zone under such a suffix now leaps by a million for each such deed that the is
 | Begin at the date in minutes, as a new site does | A file with a date for its serial is above that already, and would not leap. A first serial must also be the same in each command of an upload. |
 | One million, every time | Two origins in turn would begin one file at one serial. |
 | A million for each generation of the deed, up to 100 | Built first, in the belief that generations count moves. They are times, so the leap was always 100 million. An independent check saw two origins in turn both begin at 100,000,001 (`two_origins_begin_at_one_serial`). |
-| Leap the zones that an island is formed with, too | A new site's file is already written with its first serial, and would be older than its zone. |
+| Leap the zones that an island is formed with, too | Dropped at first, as a new site's file would be older than its zone. Built later: see below. |
+
+Two ways round the leap were left. An island that was formed with the old files began at their serials. And an island that got the suffix at second hand leapt only if it had seen the deed of the removal just before its own.
+Now the papers carry the leap down any chain of holders. A zone that began before the island knew of the leap, from its first files or ahead of the papers, moves on by it then, and its secondaries are sent the whole zone once. A signed one awaits its signer.
+`StandingTest.soDoesOneWhoseSuffixPassesThroughIslandsThatNeverHeldIt`, `soDoesOneThatIsAddedBeforeThePapersOfSuchASuffix` and `UnknownSitesTest.aRemovedSitesFileBeginsPastItsSerialsAtANewSite` show these.
+
+The price is that the first file of a site that replaces another must have its serial raised before it is loaded again. The refusal says so. Telling the file that `site add` wrote from the old site's own first file would have taken a guess.
+Leaping under every suffix that has ever moved needs no papers, but would leap each new site's zones. For the same reason papers of 0.6, which say nothing, cause no leap by themselves. As for any ceiling, a zone that is added ahead of its papers has its file's serial until they come.
 
 The margin is a guess, as for a new site. An island that holds a later serial still withholds the zone under `older-serial`.
 
@@ -72,7 +79,3 @@ Refusing a jump that passes half the circle was weighed and dropped: it is how R
 ## What an independent check tried
 
 It restored from a void backup beside an island of 0.6, as origin and as subscriber, and the serial passed the neighbour's. A start ten minutes after a restore raised serials by 6,000, so the runbook now has the signer read its serial after `resume`. It found the fault of the generations above.
-
-## What is left
-
-- A new island that is formed with a removed island's zone files does not leap. Nor does an island that gets the suffix at second hand, for a zone that the giver never held, unless it saw the deed of the removal just before its own.

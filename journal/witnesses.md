@@ -12,7 +12,7 @@
 
 ## The rule
 
-`Witnesses` names the nearest islands by the plan, or a headquarters' three keepers. `Hearing` holds back publishing until each has returned its statements and finished its report. `RecalledHides` collects meanwhile, and applies the newest note first.
+`Witnesses` names the nearest islands by the plan. `Hearing` holds back publishing until each has returned its statements and finished its report. `RecalledHides` collects meanwhile, and applies the newest note first.
 Version 0.4 had a wait too, which [bred six bugs](resume.md), mostly by awaiting islands behind hubs. Those are not awaited now.
 
 ## Options
@@ -45,7 +45,24 @@ Only the winners were built. The others were ruled out by reading.
 
 - One neighbour's blackout holds up publishing to the others, until `--no-wait`. At an authority it also keeps absent names missing, unless the replaced folders rule out a first site.
 - One message each way for each witness. It leaves when the gateways start, so an operator who reads the list first seldom waits.
-- A headquarters waits for three sites only. A `hide` that all three missed is still applied only when some other island reports it, and the README keeps that line (`hide-that-the-keepers-missed`). Waiting for every site would never end, and waiting for the neighbours that are no sites would let one depot's blackout stop a whole fleet.
+- A headquarters at first waited for three sites only. See below.
+
+## A headquarters waits for every site
+
+It first awaited only the three sites that store joins, as most of a fleet may be out of reach. If those three had missed a `hide`, the zone left again. If they had missed a later `publish`, it was hidden again. `UnknownSitesTest.aZoneStaysHiddenThoughOnlyAnotherSiteSawItGo` and `aZoneStaysPublishedThoughTheKeepersMissedItsReturn` show both.
+
+Take two histories from one backup: in one, a zone is hidden while a single site is in reach. Until that site is heard, headquarters gets the same messages in both. So every rule that publishes without it leaks in one of them.
+
+| option | verdict |
+|---|---|
+| Await a majority of the sites, or those whose links are up | It leaves the same bug for the others, and adds a timeout. |
+| Await all only if the backup has hidden something | The first `hide` would still be lost. |
+| Let no site see a `hide` until a keeper has stored it | The zone would go on being served at other sites while three links are down. |
+| **Await every nearest island, as any other island does** | Chosen. It deletes a special case. |
+
+The earlier objection was that this wait never ends. But it ends with `resume --all --no-wait`, which `resume` and the alarm both name, and until then the zones answer and take updates at headquarters. So a fleet with a site away pays one more command at a restore, in which the operator vouches for the list of hidden zones. Denials still wait only for the three keepers.
+
+Every site is now sent the sealed patterns, at about 300 bytes for each `hide` or `publish`. Most were already, as subscribers. The test for a way to each witness searched the plan once from each site, so it now looks for a direct contact first.
 
 ## `resume` waits for every gateway
 

@@ -5,12 +5,12 @@ import static interisland.simulation.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.KnownLimit;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.external.xfr.Secondary;
@@ -233,6 +233,20 @@ class UnknownSitesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"hq.", "fleet."})
+  void aRemovedSitesFileBeginsPastItsSerialsAtANewSite(String ofHeadquarters) {
+    start(ofHeadquarters, "owner.fleet.");
+    machine("owner").kill();
+    order("hq", new DirectoryCommand.Remove("owner", false));
+    world.run(10 * SECOND);
+
+    join("heir", "owner.fleet.");
+
+    var zone = island("heir").state().view().zones().get(Name.of("owner.fleet."));
+    assertThat(Serials.of(zone.soa())).isGreaterThan(1_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hq.", "fleet."})
   void aRestoredSiteFindsASiteThatJoinedAfterItsBackup(String ofHeadquarters) {
     start(ofHeadquarters, "owner.fleet.");
     resolves("www.owner.fleet.");
@@ -405,12 +419,15 @@ class UnknownSitesTest {
 
     assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
     world.space.cutOff("s2", false);
+    assertThat(world.runUntil(() -> !island("hq").directory().awaitsJoins(), 5 * MINUTE)).isTrue();
+    assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
+    world.sites().forEach(it -> world.space.cutOff(it.name(), it.name().equals("late")));
+    order("hq", new Resume(List.of(), List.of(), true));
     resolves("www.hq.");
     assertThat(status("hq", "www.late.hq.")).isEqualTo(Status.MISS);
   }
 
   @Test
-  @KnownBug("hide-that-the-keepers-missed")
   void aZoneStaysHiddenThoughOnlyAnotherSiteSawItGo() {
     start("hq.", "owner.fleet.");
     List<ZonePattern> medical = List.of(ZonePattern.of("medical.hq."));
@@ -429,9 +446,38 @@ class UnknownSitesTest {
     world.site("hq").resume();
     world.run(2 * MINUTE);
 
-    assertThat(outcome("www.medical.hq."))
-        .as("hide-that-the-keepers-missed")
-        .isNotEqualTo(Status.OK);
+    assertThat(outcome("www.medical.hq.")).isEqualTo(Status.MISS);
+    assertThat(island("hq").feeds().unheardWitnesses()).containsExactly("owner");
+    assertThat(alarms("hq")).contains("awaits-neighbours");
+
+    reconnect();
+    resolves("www.hq.");
+    assertThat(outcome("www.medical.hq.")).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aZoneStaysPublishedThoughTheKeepersMissedItsReturn() {
+    start("hq.", "owner.fleet.");
+    List<ZonePattern> medical = List.of(ZonePattern.of("medical.hq."));
+    add("hq", "medical.hq.", false);
+    world.run(MINUTE);
+    Path backup = backUp("hq");
+    order("hq", new FeedCommand.Hide(medical));
+    world.run(MINUTE);
+    world.sites().forEach(it -> world.space.cutOff(it.name(), !it.name().matches("hq|owner")));
+    order("hq", new FeedCommand.Publish(medical));
+    world.run(MINUTE);
+    agreements = List.of();
+
+    var _ = world.site("hq").restoreClosed(backup, world.site("hq").machines(), 1000, Map.of());
+    reconnect();
+    world.space.cutOff("owner", true);
+    world.site("hq").resume();
+    world.run(2 * MINUTE);
+    reconnect();
+
+    resolves("www.hq.");
+    assertThat(island("hq").feeds().status().hidden()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package interisland.dtn.directory;
 import interisland.dtn.link.routing.Topology;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.plan.Routes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -16,14 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The islands that can tell a restored island what it has forgotten. They are the nearest ones by
- * the plan. A headquarters has too many, and most are out of reach, so its witnesses are the sites
- * that store joins. A party that was added since the restore is no witness. The store's owner owns
- * it.
+ * the plan, since any one of them may be the only one that heard an order. A party that was added
+ * since the restore is no witness. The store's owner owns it.
  */
 final class Witnesses {
   private final FederationState directory;
   private @Nullable Topology indexed;
-  private boolean indexedWithSites;
   private List<String> keepers = List.of();
 
   /** By witness, the neighbours through which its statements can come. */
@@ -63,12 +62,10 @@ final class Witnesses {
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow
   private void index() {
     Topology topology = directory.topology();
-    boolean withSites = !directory.briefings.sites().isEmpty();
-    if (indexed == topology && indexedWithSites == withSites) {
+    if (indexed == topology) {
       return;
     }
     indexed = topology;
-    indexedWithSites = withSites;
     Federation known = directory.federation();
     List<Party> earlier =
         known.parties().stream()
@@ -82,10 +79,6 @@ final class Witnesses {
           new FleetIndex(
               Amendments.inForce(new Federation(earlier, known.contacts())), directory.self);
       keepers = fleet.keepers;
-      if ((withSites || fleet.topicSites().size() > Excerpts.FEW_SITES)
-          && keepers.stream().anyMatch(bearers::containsKey)) {
-        bearers.keySet().retainAll(keepers);
-      }
     }
     bearers
         .keySet()
@@ -93,7 +86,9 @@ final class Witnesses {
   }
 
   private boolean hasWay(String from, String to) {
-    return directory.topology().routes().upstream(from, to, _ -> true).isPresent();
+    Routes routes = directory.topology().routes();
+    // A search from each site of a fleet would take long.
+    return routes.plan().hasContact(from, to) || routes.upstream(from, to, _ -> true).isPresent();
   }
 
   /** The islands with no other between them and this one, each with the first custodians to it. */

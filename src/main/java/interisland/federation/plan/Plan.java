@@ -62,6 +62,11 @@ public final class Plan {
     return List.copyOf(neighbours.getOrDefault(party, Collections.emptySortedSet()));
   }
 
+  /** Whether any contact leads straight from one party to the other. */
+  public boolean hasContact(String from, String to) {
+    return outward.getOrDefault(from, Collections.emptyNavigableMap()).containsKey(to);
+  }
+
   public int neighbourCount(String party) {
     return neighbours.getOrDefault(party, Collections.emptySortedSet()).size();
   }

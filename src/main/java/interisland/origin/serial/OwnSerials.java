@@ -502,6 +502,17 @@ public final class OwnSerials {
   }
 
   /**
+   * Moves a zone past the serials that a removed island may have given it, if it began before that
+   * was known. A secondary that has one of those is sent the whole zone.
+   */
+  public void passUnseen(Zone zone, long leap) {
+    int serial = serialOf(zone);
+    int last = serial + (int) leap - 1;
+    change(zone.apex(), record -> record.noteReuse(serial - (int) Leaps.REBUILT, last));
+    takeOverLate(zone, new Ceiling(last, Line.ROOM, state.time()));
+  }
+
+  /**
    * Another island may have raised the ceiling while the zone was away. A backup from before the
    * move knows nothing of that, so the ceiling that it knows goes on binding.
    */

@@ -33,16 +33,23 @@ public record UnseenSerials(Store store) {
     }
   }
 
-  /** Notes that the island has gained a suffix, whose zones last changed hands by this deed. */
-  public void gained(Name suffix, Deed deed) {
+  /** The leap that a deed calls for: none, unless it takes its suffix from a removed island. */
+  public long leapOf(Deed deed) {
     long seconds = Math.max(0, deed.generation() - SINCE_MS) / 1000;
-    long leap = isTaking(deed) ? Math.min(takings(suffix) * MARGIN + seconds, Leaps.REBUILT) : 0;
-    if (leap != at(suffix)) {
-      put(LEAPS, suffix, leap);
+    return isTaking(deed)
+        ? Math.min(Math.max(1, takings(deed.suffix())) * MARGIN + seconds, Leaps.REBUILT)
+        : 0;
+  }
+
+  /** Sets the leap of the zones that begin under a suffix from now on. */
+  public void set(Name suffix, long leap) {
+    long sound = Math.clamp(leap, 0, Leaps.REBUILT);
+    if (sound != at(suffix)) {
+      put(LEAPS, suffix, sound);
     }
   }
 
-  long at(Name apex) {
+  public long at(Name apex) {
     long leap = get(LEAPS, apex);
     return leap >= 0 ? leap : apex.isRoot() ? 0 : at(apex.parent());
   }

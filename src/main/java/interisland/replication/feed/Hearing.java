@@ -12,6 +12,7 @@ import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Hearing implements OwnSuffixes.Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Hearing.class);
+  private static final int MOST_NAMED = 10;
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -42,7 +44,7 @@ final class Hearing implements OwnSuffixes.Witnesses {
     if (settings.restoredAt == 0) {
       return List.of();
     }
-    List<String> owing = context.directory().witnessesOwingStatements();
+    Set<String> owing = Set.copyOf(context.directory().witnessesOwingStatements());
     return context.directory().witnesses().stream()
         .filter(island -> owing.contains(island) || !settings.hidesHeard.contains(island))
         .toList();
@@ -148,7 +150,12 @@ final class Hearing implements OwnSuffixes.Witnesses {
               context.island(),
               ("%s may know of a zone that was hidden after this island's backup, so nothing is published until they are heard."
                       + " If `interisland resume` lists every hidden zone, run `interisland resume --all --no-wait`")
-                  .formatted(unheard));
+                  .formatted(
+                      unheard.size() <= MOST_NAMED
+                          ? unheard
+                          : "%s and %d more"
+                              .formatted(
+                                  unheard.subList(0, MOST_NAMED), unheard.size() - MOST_NAMED)));
     }
   }
 }

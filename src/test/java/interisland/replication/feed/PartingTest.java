@@ -412,7 +412,7 @@ class PartingTest extends AbsentSubscriber {
             .toList();
 
     byte[] papers =
-        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null, false)
+        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null, false, null)
             .toBytes();
 
     assertThat(papers).hasSizeLessThanOrEqualTo(Directory.MAX_PAPERS_BYTES);
@@ -654,7 +654,7 @@ class PartingTest extends AbsentSubscriber {
                 List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars"), null))),
             List.of(new ZoneSettings(APEX, 8000, true, true)),
             List.of(APEX),
-            true);
+            true, 1_000_000L);
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

@@ -134,6 +134,32 @@ class StandingTest {
   }
 
   @Test
+  void soDoesOneWhoseSuffixPassesThroughIslandsThatNeverHeldIt() {
+    offer(FARM, mars);
+    add(mars, Archipelago.zone(FARM, 3, 500), false);
+    earth.order(new DirectoryCommand.Remove("mars", false));
+    sea.run(70_000);
+
+    offer(FARM, luna);
+    offer(FARM, earth);
+
+    assertThat(firstSerial(earth, APEX)).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void soDoesOneThatIsAddedBeforeThePapersOfSuchASuffix() {
+    offer(FARM, mars);
+    earth.order(new DirectoryCommand.Remove("mars", false));
+    earth.order(new FeedCommand.Open(List.of(APEX)));
+    sea.run(70_000);
+
+    addAheadOfThePapers(Archipelago.zone(FARM, 4, 500));
+
+    assertThat(Serials.of(luna.zone(FARM).soa())).isBetween(1_000_000, 100_000_000);
+    assertThat(new OwnSerials(luna.replica.state, luna.ledger).isReused(APEX, 500)).isTrue();
+  }
+
+  @Test
   void theNextSuchOriginBeginsTheSameFileFurtherOn() {
     earth.order(new DirectoryCommand.Remove("mars", false));
     offer("mars.", luna);

@@ -12,6 +12,7 @@ import interisland.federation.Title;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.LastShown;
 import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.UnseenSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.publish.Hiding;
@@ -163,6 +164,10 @@ public record Giving(Context context, Registry registry) {
     List<Papers.Apex> apexes = new ArrayList<>();
     promises.forEach(
         (apex, promise) -> apexes.add(new Papers.Apex(apex, promise, ceiling(serials, apex))));
+    UnseenSerials unseen = new UnseenSerials(context.store());
+    Deed held = requireNonNull(registry.topology().deeds().of(suffix));
+    // Version 0.6 noted no leap when it took a suffix.
+    long leap = Math.max(unseen.at(suffix), unseen.leapOf(held));
     return new Papers(
         context.suffixes().awaitsPublish(suffix)
             || context.suffixes().closed().stream().anyMatch(goes),
@@ -171,7 +176,8 @@ public record Giving(Context context, Registry registry) {
         followed(serials, apexes),
         settings(goes),
         promises.keySet().stream().filter(this::isOverlapped).toList(),
-        false);
+        false,
+ leap);
   }
 
   /**

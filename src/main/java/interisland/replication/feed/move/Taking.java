@@ -117,10 +117,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     OwnSuffixes suffixes = context.suffixes();
     Tenures tenures = registry.tenures;
     boolean gained = old == null || !deed.continues(old);
-    if (gained) {
-      // Only its papers show that a giver has handed over all that it knew.
-      Deed taken = papers != null && old != null ? old : deed;
-      new UnseenSerials(context.store()).gained(suffix, taken);
+    if (gained || (papers != null && tenures.awaitsPapers(suffix))) {
+      passUnseenSerials(suffix, old, deed, papers, gained);
     }
     // Abridged papers add nothing to whole ones that overtook them.
     if (papers != null && (!papers.abridged() || gained || tenures.awaitsPapers(suffix))) {
@@ -197,6 +195,37 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   private boolean isListed(Name apex) {
     Listing listing = registry.own().catalog.get(apex);
     return listing != null && !listing.hasMoved();
+  }
+
+  /**
+   * Has the zones under a suffix pass the serials that a removed island may have given them. That
+   * includes those which began here before it was known, as from the island's first files.
+   *
+   * @param old the last deed that this island saw, which tells what papers of 0.6 do not
+   */
+  private void passUnseenSerials(
+      Name suffix, @Nullable Deed old, Deed deed, @Nullable Papers papers, boolean gained) {
+    UnseenSerials unseen = new UnseenSerials(context.store());
+    long known = gained ? 0 : unseen.at(suffix);
+    Long told = papers == null ? null : papers.leap();
+    unseen.set(
+        suffix,
+        told != null ? told : unseen.leapOf(gained && papers != null && old != null ? old : deed));
+    long leap = unseen.at(suffix);
+    if (leap <= known || (gained && context.suffixes().wasRestored())) {
+      return; // a rebuilding's leap is longer
+    }
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    for (Zone zone : context.editor().snapshot().all()) {
+      if (registry.tenures.isCurrent(zone)
+          && SerialGuard.isNumberedBy(context.island(), zone)
+          && deed.equals(registry.topology().deeds().of(zone.apex()))
+          && deed.suffix().equals(suffix)
+          && !registry.tenures.beganAfterMove(zone.apex(), null)
+          && (papers == null || papers.ceiling(zone.apex()) == null)) {
+        serials.passUnseen(zone, leap);
+      }
+    }
   }
 
   /** Whether a rebuilt island has a zone's names in the zone above, which had none at the move. */

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param overlapped the zones at whose apex a zone above has a name too. The papers of 0.5.0 give
  *     null
  * @param abridged whether they were too long for the deed, so that the whole papers follow
+ * @param leap how far a zone with no ceiling here must leap, as the suffix was once taken from a
+ *     removed island. The papers of 0.6 give null
  */
 public record Papers(
     boolean closed,
@@ -37,7 +39,8 @@ public record Papers(
     @Nullable FollowerTable followed,
     @Nullable List<ZoneSettings> settings,
     @Nullable List<Name> overlapped,
-    boolean abridged) {
+    boolean abridged,
+ @Nullable Long leap) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
   private static final int LONG_PADDING = 1 << 20;
@@ -81,7 +84,7 @@ public record Papers(
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-    this(closed, hidden, apexes, null, null, null, false);
+    this(closed, hidden, apexes, null, null, null, false, null);
   }
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
@@ -128,10 +131,10 @@ public record Papers(
                 followed == null ? null : followed.shortened(),
                 settings,
                 overlapped,
-                true),
-            new Papers(closed, hidden, apexes, null, settings, overlapped, true),
-            new Papers(closed, hidden, apexes, null, null, null, true),
-            new Papers(unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true))
+                true, leap),
+            new Papers(closed, hidden, apexes, null, settings, overlapped, true, leap),
+            new Papers(closed, hidden, apexes, null, null, null, true, leap),
+            new Papers(unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true, leap))
         .map(Papers::toBytes)
         .filter(bytes -> bytes.length <= Directory.MAX_PAPERS_BYTES)
         .findFirst()
