@@ -35,7 +35,8 @@ final class Trial {
 
   /**
    * Seven seeds in so many go on to {@link Extremes}, two to a {@link Blackout}, three to an {@link
-   * Absence}, two to a {@link Shuffle}, two to {@link Turns}, and two to {@link Rationing}.
+   * Absence}, two to a {@link Shuffle}, two to {@link Turns}, two to a {@link Conjunction}, and two
+   * to {@link Rationing}.
    */
   private static final int EXTREMES_EVERY = 25;
 
@@ -175,6 +176,7 @@ final class Trial {
         case 13, 14 -> new Shuffle(this, sideZones).play();
         case 15, 16 -> new Turns(this).play();
         case 19, 20 -> new Extremes(this).backlogs();
+        case 21, 22 -> new Conjunction(this).play();
         default -> {}
       }
       if (hasTightCaps(seed)) {

@@ -54,6 +54,7 @@ public record GatewayConfig(
     Optional<String> xdpInterface,
     Optional<Integer> ticketsPerAddress,
     Duration waitForReply,
+    boolean keepCopies,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
@@ -102,6 +103,7 @@ public record GatewayConfig(
         top.optional("wait_for_reply_s")
             .map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S))))
             .orElse(Duration.ZERO),
+        top.flag("keep_copies", true),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
   }

@@ -16,6 +16,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.trust.Curves;
+import interisland.federation.trust.Keyring;
 import interisland.federation.trust.PartyKey;
 import interisland.origin.serial.Leaps;
 import interisland.origin.zones.LastUpdates;
@@ -178,17 +179,26 @@ public record Genesis(
   private static void seed(Feeds feeds, List<Genesis> islands) {
     Map<String, List<ZonePattern>> patterns = new TreeMap<>();
     List<SeedZone> all = new ArrayList<>();
-    Map<String, Federation> directories = new TreeMap<>();
+    Map<String, Genesis> byName = new TreeMap<>();
     for (Genesis each : islands) {
       patterns.put(each.island, each.replicate);
-      directories.put(each.island, each.federation);
+      byName.put(each.island, each);
       each.zones.forEach(
           zone ->
               all.add(
                   new SeedZone(
                       each.island, zone.built().apex(), zone.staleAfterMs(), zone::built)));
     }
-    feeds.seed(patterns, all, origin -> requireNonNull(directories.get(origin)));
+    feeds.seed(
+        patterns,
+        all,
+        origin -> requireNonNull(byName.get(origin)).federation,
+        origin -> requireNonNull(byName.get(origin)).keyring());
+  }
+
+  private Keyring keyring() {
+    return new Keyring(
+        island, keys, Map.of(island, requireNonNull(federation.party(island)).keys()));
   }
 
   private byte[] digest(Zones founded) {

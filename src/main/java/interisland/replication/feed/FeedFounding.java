@@ -1,9 +1,13 @@
 package interisland.replication.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.dns.ZonePattern;
 import interisland.federation.Deeds;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.trust.Keyring;
+import interisland.replication.feed.model.Copies;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
@@ -11,17 +15,26 @@ import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.registry.Heartbeats;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
+import interisland.replication.feed.subscribe.FeedReceiver;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
+import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Seal;
+import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
+import interisland.replication.feed.wire.Stamp;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.delta.CopyCodec;
+import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,6 +42,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The state that feeds start from, written offline before an island's log runs. */
 final class FeedFounding {
@@ -38,8 +52,15 @@ final class FeedFounding {
   private final Registry registry;
   private final Serving serving;
   private final Heartbeats heartbeats;
+  private final FeedReceiver receiver;
 
-  FeedFounding(Context context, Registry registry, Serving serving, Heartbeats heartbeats) {
+  FeedFounding(
+      Context context,
+      Registry registry,
+      Serving serving,
+      Heartbeats heartbeats,
+      FeedReceiver receiver) {
+    this.receiver = receiver;
     this.context = context;
     this.registry = registry;
     this.serving = serving;
@@ -70,7 +91,8 @@ final class FeedFounding {
   void seed(
       Map<String, List<ZonePattern>> patterns,
       List<SeedZone> zones,
-      Function<String, Federation> directories) {
+      Function<String, Federation> directories,
+      Function<String, Keyring> keyrings) {
     FeedTopology topology = registry.topology();
     Map<String, SortedMap<String, List<ZonePattern>>> subscribers = subscribers(patterns);
     subscribers.keySet().forEach(registry::follow);
@@ -83,11 +105,17 @@ final class FeedFounding {
         List<ZonePattern> wanted = new ArrayList<>(feed.wanted.patterns());
         behind.values().forEach(wanted::addAll);
         feed.wanted.choose(new Choice(wanted));
+        Keyring keyring = topology.isHubFor(feed.origin) ? keyrings.apply(feed.origin) : null;
         fill(
             feed,
             byOrigin.getOrDefault(feed.origin, List.of()),
-            directories.apply(feed.origin).deeds());
+            directories.apply(feed.origin).deeds(),
+            keyring);
         feed.beginSession(topology.upstream(feed.origin));
+        if (keyring != null) {
+          feed.reports.setKeepsSpareCopies(true);
+          feed.holdings.keys().forEach(id -> seedCopy(feed, id, keyring));
+        }
         context.transport().foundedWith(topology.upstream(feed.origin));
       }
       behind.forEach(
@@ -134,7 +162,7 @@ final class FeedFounding {
   }
 
   /** Lists the zones as their origin's first heartbeat does, and creates those that are wanted. */
-  private void fill(Feed feed, List<SeedZone> zones, Deeds atOrigin) {
+  private void fill(Feed feed, List<SeedZone> zones, Deeds atOrigin, @Nullable Keyring keyring) {
     long epoch = context.replica().epoch();
     List<SeedZone> sorted = zones.stream().sorted(Comparator.comparing(SeedZone::apex)).toList();
     List<Listing> listings = new ArrayList<>();
@@ -157,7 +185,9 @@ final class FeedFounding {
     feed.heartbeat.dateIncoming(now);
     var _ = feed.list(deeds);
     byte[] root = ListedDeeds.root(feed.catalog.rootAfter(change), deeds);
-    heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, new byte[0]), change);
+    byte[] statement = new SignedHeartbeat(epoch, 1, now, root, new byte[0]).statement(feed.origin);
+    byte[] signature = keyring == null ? new byte[0] : Context.sign(keyring, statement);
+    heartbeats.take(feed, new SignedHeartbeat(epoch, 1, now, root, signature), change);
     context.editor().setConfirmedAt(feed.origin, now);
     for (int i = 0; i < sorted.size(); i++) {
       SeedZone zone = sorted.get(i);
@@ -171,6 +201,26 @@ final class FeedFounding {
         feed.holdings.put(listings.get(i).id(), new Holding(0, List.of(), 0));
       }
     }
+  }
+
+  /** Gives a hub the spare copy that it would have kept, had the zone come over the link. */
+  private void seedCopy(Feed feed, long id, Keyring origin) {
+    Zone zone = requireNonNull(feed.held(id));
+    Iterator<byte[]> parts = CopyCodec.encode(zone);
+    var part = new FeedMessage.Part(id, 0, parts.next());
+    byte[] hash = Copies.hashWith(new byte[0], part.bytes());
+    while (parts.hasNext()) {
+      receiver.apply(feed, SessionStream.BULK, part);
+      part = new FeedMessage.Part(id, part.index() + 1, parts.next());
+      hash = Copies.hashWith(hash, part.bytes());
+    }
+    Head head = Ledger.Copy.briefHead(zone.apex(), zone.head());
+    long now = context.replica().time();
+    byte[] leaf = Seal.copyLeaf(id, head, Stamp.START, now, hash);
+    Seal seal = Seal.sign(feed.origin, origin, feed.epoch(), Stamp.START, List.of(leaf));
+    var end = new FeedMessage.CopyEnd(part, head, Stamp.START, now, false);
+    var sealed = new FeedMessage.Sealed<>(seal, new TreeMap<>(Map.of(0, end)));
+    receiver.apply(feed, SessionStream.BULK, new FeedMessage.CopyEnds(List.of(sealed)));
   }
 
   private static Control.Open opening(Feed feed, Choice choice) {

@@ -31,6 +31,7 @@ final class Leader {
   private static final int BEATS_A_BOUND = 4;
   private static final int SITES_A_SLOT = 16;
   private static final int SLOTS = 128;
+  private static final long ROOM_PAUSE_MS = 86_400_000;
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -43,6 +44,8 @@ final class Leader {
   private final Set<String> hurried = new HashSet<>();
   private final Set<FeedCommand> proposed = new HashSet<>();
   private boolean reloaded;
+  private long roomFrom;
+  private volatile boolean keepsCopies = true;
 
   Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
     this.context = context;
@@ -105,6 +108,7 @@ final class Leader {
         if (new Retries(context).isDue(feed)) {
           propose(new FeedCommand.RetryStopped(feed.origin), () -> {});
         }
+        leadSpareCopies(feed);
         if (feed.remnants.isClearingDue()) {
           propose(new FeedCommand.ClearRemnants(feed.origin), () -> {});
         }
@@ -115,6 +119,29 @@ final class Leader {
       }
     }
     copyMaker.lead();
+  }
+
+  /** Any thread may call. */
+  void keepCopies(boolean keep) {
+    keepsCopies = keep;
+  }
+
+  /**
+   * Spare copies are the first to go from a disk that is nearly full, and do not return at once.
+   */
+  private void leadSpareCopies(Feed feed) {
+    long now = context.replica().clock().now();
+    if (context.replica().log().diskNearlyFull()) {
+      roomFrom = now + ROOM_PAUSE_MS;
+    }
+    boolean keep =
+        keepsCopies
+            && (now >= roomFrom || roomFrom - now > ROOM_PAUSE_MS)
+            && !feed.wanted.patterns().isEmpty()
+            && registry.get().topology().isHubFor(feed.origin);
+    if (keep != feed.reports.keepsSpareCopies()) {
+      propose(new FeedCommand.KeepCopies(feed.origin, keep), () -> {});
+    }
   }
 
   private void leadPartings() {

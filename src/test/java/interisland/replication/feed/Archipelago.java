@@ -19,6 +19,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.CheapCurves;
+import interisland.federation.trust.Keyring;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
@@ -42,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -144,6 +146,11 @@ public final class Archipelago {
   void replan(Federation next) {
     federation = next;
     islands.values().forEach(island -> island.order(new DirectoryCommand.Replace(next)));
+  }
+
+  Keyring keyring(String island) {
+    return new Keyring(
+        island, List.of(CheapCurves.key(island)), Map.of(island, federation.party(island).keys()));
   }
 
   void run(long millis) {

@@ -230,7 +230,7 @@ class HubTest {
           () -> {
             island.create(party.name(), 3, 1);
             island.create("sub." + party.name(), 3, 1);
-            island.feeds.seed(patterns, zones, _ -> island.directory.federation());
+            island.feeds.seed(patterns, zones, _ -> island.directory.federation(), sea::keyring);
           });
       island.restart();
     }

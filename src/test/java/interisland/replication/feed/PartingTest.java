@@ -654,7 +654,8 @@ class PartingTest extends AbsentSubscriber {
                 List.of(new FollowerTable.Followed(APEX, 7, null, List.of("mars"), null))),
             List.of(new ZoneSettings(APEX, 8000, true, true)),
             List.of(APEX),
-            true, 1_000_000L);
+            true,
+            1_000_000L);
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

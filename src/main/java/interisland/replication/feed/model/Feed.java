@@ -237,6 +237,11 @@ public final class Feed {
     return lineage(listing.apex()).changed().max(timeline.additionOf(listing.id()));
   }
 
+  /** Whether any subscriber takes this zone from us. */
+  public boolean hasCursorIn(long id) {
+    return served().stream().anyMatch(subscriber -> subscriber.cursors.get(id) != null);
+  }
+
   public boolean holdsBack(Zone zone) {
     return own && (zone.info().unsound() || SerialGuard.isHeldBack(origin, zone));
   }

@@ -102,6 +102,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** A gateway's: says how much room its heap has for one name's edits. */
   record SetNameRoom(String member, long bytes) implements FeedCommand {}
 
+  /** The leader's: begins or ends the keeping of spare copies of an origin's zones. */
+  record KeepCopies(String origin, boolean keep) implements FeedCommand {}
+
   /** The leader's: applies a parked message. */
   record Resume(String origin, SessionStream lane) implements FeedCommand {}
 

@@ -50,6 +50,7 @@ public final class FeedTopology {
   private final Set<String> islands;
   private final Map<String, Party> parties = new HashMap<>();
   private final Map<String, String> upstreams = new HashMap<>();
+  private final Map<String, Boolean> hubFor = new HashMap<>();
   private final Map<String, Long> lightMs = new HashMap<>();
 
   /** For the origins last asked about: by island, the islands that take the feed from it. */
@@ -198,6 +199,18 @@ public final class FeedTopology {
       tree.getOrDefault(left.remove(), List.of()).stream().filter(behind::add).forEach(left::add);
     }
     return behind;
+  }
+
+  /** Whether the plan has any island take an origin's feed from this one. */
+  public boolean isHubFor(String origin) {
+    return hubFor.computeIfAbsent(
+        origin,
+        _ ->
+            !origin.equals(self)
+                && !routes.plan().isLeaf(self)
+                && islands.stream()
+                    .anyMatch(
+                        island -> !island.equals(origin) && upstream(origin, island).equals(self)));
   }
 
   public boolean hasSameWays(FeedTopology other) {

@@ -177,7 +177,7 @@ public record Giving(Context context, Registry registry) {
         settings(goes),
         promises.keySet().stream().filter(this::isOverlapped).toList(),
         false,
- leap);
+        leap);
   }
 
   /**

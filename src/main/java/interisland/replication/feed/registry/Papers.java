@@ -40,7 +40,7 @@ public record Papers(
     @Nullable List<ZoneSettings> settings,
     @Nullable List<Name> overlapped,
     boolean abridged,
- @Nullable Long leap) {
+    @Nullable Long leap) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
   private static final int LONG_PADDING = 1 << 20;
@@ -131,10 +131,12 @@ public record Papers(
                 followed == null ? null : followed.shortened(),
                 settings,
                 overlapped,
-                true, leap),
+                true,
+                leap),
             new Papers(closed, hidden, apexes, null, settings, overlapped, true, leap),
             new Papers(closed, hidden, apexes, null, null, null, true, leap),
-            new Papers(unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true, leap))
+            new Papers(
+                unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true, leap))
         .map(Papers::toBytes)
         .filter(bytes -> bytes.length <= Directory.MAX_PAPERS_BYTES)
         .findFirst()

@@ -48,6 +48,15 @@ public final class DueReports {
     return row.copiesAsked.add(id);
   }
 
+  /** Whether a sealed copy of every whole replica is kept, and asked for if it is lacking. */
+  public boolean keepsSpareCopies() {
+    return row.keepsSpareCopies;
+  }
+
+  public void setKeepsSpareCopies(boolean keeps) {
+    row.keepsSpareCopies = keeps;
+  }
+
   public boolean hasAskedForCopy(long id) {
     return row.copiesAsked.contains(id);
   }

@@ -211,4 +211,7 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedMap<Name, Carried> carried = new TreeMap<>();
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean keepsSpareCopies;
 }

@@ -7,6 +7,7 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dtn.directory.Directory;
 import interisland.dtn.stream.Transport;
+import interisland.federation.trust.Keyring;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
@@ -77,7 +78,11 @@ public record Context(
 
   /** Any thread may call. */
   public byte[] sign(byte[] statement) {
-    return directory.keyring().sign(PURPOSE, statement);
+    return sign(directory.keyring(), statement);
+  }
+
+  public static byte[] sign(Keyring signer, byte[] statement) {
+    return signer.sign(PURPOSE, statement);
   }
 
   public void verify(String origin, byte[] statement, byte[] signature) {

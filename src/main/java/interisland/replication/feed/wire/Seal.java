@@ -6,6 +6,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
+import interisland.federation.trust.Keyring;
 import interisland.zone.Head;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,6 +86,11 @@ public record Seal(int size, Stamp stamp, List<byte[]> siblings, byte[] signatur
 
   /** Signs statements as this island. Any thread may call. */
   public static Seal sign(Context context, long epoch, Stamp stamp, List<byte[]> statements) {
+    return sign(context.island(), context.directory().keyring(), epoch, stamp, statements);
+  }
+
+  public static Seal sign(
+      String origin, Keyring keyring, long epoch, Stamp stamp, List<byte[]> statements) {
     SortedMap<Integer, byte[]> leaves = new TreeMap<>();
     statements.forEach(leaf -> leaves.put(leaves.size(), leaf));
     Seal unsigned = new Seal(leaves.size(), stamp, List.of(), new byte[0]);
@@ -92,7 +98,7 @@ public record Seal(int size, Stamp stamp, List<byte[]> siblings, byte[] signatur
         leaves.size(),
         stamp,
         List.of(),
-        context.sign(unsigned.statement(context.island(), epoch, leaves)));
+        Context.sign(keyring, unsigned.statement(origin, epoch, leaves)));
   }
 
   public Seal withStamp(Stamp other) {
