@@ -49,4 +49,10 @@ A sound primary may word a step otherwise than it was stored here. That costs on
 
 **Cost.** One more short IXFR for each change or NOTIFY.
 
-**What is left.** The zone has taken no step since its copy, the step is over 64 KiB, the primary lacks it, or it is the same in both lives. The whole comparison finds those within the bound. The expected failure is now `ChangedSourceTest.aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld`. Closing it would take an AXFR at each change.
+## A step that cannot be compared
+
+The zone may have taken no step since its copy, the step may be over 64 KiB, or the primary may lack it. The last is just what a restored primary does, yet all three passed for "the same". Such a zone now owes a whole comparison: at once after a NOTIFY of no change, and otherwise at the next timed check, so that no change waits for it. It is paid at most hourly. Comparing at once after a change was tried first, and made the first change after every copy wait behind a second AXFR.
+
+**Cost.** One more AXFR after a zone's first change, and one an hour of a changing zone whose primary keeps only its newest step.
+
+**What is left.** The last step is the same in both lives, or the primary stops at our serial and sends no NOTIFY. Every reply short of an AXFR is then that of a sound primary, byte for byte.

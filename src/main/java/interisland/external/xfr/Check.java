@@ -23,7 +23,6 @@ import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
-import interisland.zone.journal.Step;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -102,6 +101,12 @@ final class Check {
 
   /** Whether the primary's serials may stand for other records than ours do. */
   boolean doubted;
+
+  /**
+   * Whether the zone's last step was to be compared with the primary's, and was not seen to be the
+   * same.
+   */
+  boolean unverified;
 
   /** The one of two addresses that gave this check no SOA. */
   @Nullable Server unheard;
@@ -183,10 +188,17 @@ final class Check {
 
   /** It ends on the state loop. */
   private CompletableFuture<Boolean> lastStepDiffers() {
-    Step last = source.catalog() ? null : upstream.zones.lastStep(apex);
-    return last == null
-        ? completedFuture(false)
-        : offers.lastSteps.differs(client, primary.first(), last, beganAt);
+    if (source.catalog()) {
+      return completedFuture(false);
+    }
+    return offers
+        .lastSteps
+        .compare(client, primary.first(), upstream.zones.lastStep(apex), beganAt)
+        .thenApply(
+            finding -> {
+              unverified = finding != LastSteps.Finding.SAME;
+              return finding == LastSteps.Finding.DIFFERS;
+            });
   }
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -36,22 +37,30 @@ final class LastSteps {
     this.loop = loop;
   }
 
-  /** Gives false too if the primary has no step between those two serials, or does not reply. */
-  CompletableFuture<Boolean> differs(DnsClient client, Server primary, Step ours, long now) {
-    Name apex = ours.soaBefore().owner();
+  /** What a primary's step says of its history. */
+  enum Finding {
+    SAME,
+    DIFFERS,
+    /** One side lacks the step, as a restored primary may, or it cannot be had. */
+    UNKNOWN
+  }
+
+  CompletableFuture<Finding> compare(
+      DnsClient client, Server primary, @Nullable Step ours, long now) {
     differedAt.values().removeIf(at -> Math.abs(now - at) >= PAUSE_MS);
-    if (differedAt.containsKey(apex)) {
-      return completedFuture(false);
+    if (ours == null || differedAt.containsKey(ours.soaBefore().owner())) {
+      return completedFuture(Finding.UNKNOWN);
     }
+    Name apex = ours.soaBefore().owner();
     Comparison comparison = new Comparison(ours);
     return client.stream(primary, SoaQueries.ixfr(client, ours.soaBefore()), comparison::read)
         .handleAsync(
             (_, failure) -> {
-              boolean differs = failure == null && comparison.differs;
-              if (differs) {
+              Finding finding = failure == null ? comparison.finding : Finding.UNKNOWN;
+              if (finding == Finding.DIFFERS) {
                 differedAt.put(apex, now);
               }
-              return differs;
+              return finding;
             },
             loop);
   }
@@ -70,7 +79,7 @@ final class LastSteps {
     /** Their additions less their deletions, in {@linkplain Goal#hash hashes}. */
     private long gain;
 
-    boolean differs;
+    Finding finding = Finding.UNKNOWN;
 
     Comparison(Step ours) {
       this.ours = ours;
@@ -95,7 +104,7 @@ final class LastSteps {
         case DELETING -> serial != Serials.of(ours.soaBefore());
         case ADDING -> serial != Serials.of(ours.soa());
         default -> {
-          differs = gain != sum(ours.adds()) - sum(ours.deletes());
+          finding = gain == sum(ours.adds()) - sum(ours.deletes()) ? Finding.SAME : Finding.DIFFERS;
           yield true;
         }
       };

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -73,6 +74,12 @@ public final class Refresher {
 
   /** Those of the last report, which the log may not have applied yet. */
   private Map<Name, Long> copiedLately = Map.of();
+
+  /** The zones that owe a whole comparison, as their last step could not be compared. */
+  private final Set<Name> unverified = new HashSet<>();
+
+  /** When each zone was last compared whole for that reason. */
+  private final Map<Name, Long> verifiedAt = new HashMap<>();
 
   /** The sources whose next check was asked for, as by a NOTIFY. */
   private final Set<Name> prompted = new HashSet<>();
@@ -241,6 +248,8 @@ public final class Refresher {
     if (source == null || !source.primary().toString().equals(primary)) {
       Objects.requireNonNull(offers).forget(apex);
       refused.forget(apex);
+      unverified.remove(apex);
+      verifiedAt.remove(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     if (upstream.suffixes.bars(apex)) {
@@ -255,8 +264,10 @@ public final class Refresher {
     HeapShare.Lease lease = heap.lease();
     Check check =
         new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
+    boolean audited =
+        isAuditDue(source, check.beganAt) || (!asked && isToBeVerified(apex, check.beganAt));
     return CompletableFuture.completedFuture(check)
-        .thenCompose(_ -> check.run(held, inDoubt, isAuditDue(source, check.beganAt), asked))
+        .thenCompose(_ -> check.run(held, inDoubt, audited, asked))
         .exceptionallyComposeAsync(failure -> followUp(check, failure), replica.loop())
         .handleAsync(
             (confirmed, failure) -> {
@@ -276,6 +287,11 @@ public final class Refresher {
               }
               if (check.copied) {
                 copiedAt.put(apex, check.beganAt);
+                if (unverified.remove(apex) || check.unverified) {
+                  verifiedAt.put(apex, check.beganAt);
+                }
+              } else if (check.unverified) {
+                unverified.add(apex);
               }
               if (inDoubt) {
                 doubted.remove(apex);
@@ -286,7 +302,9 @@ public final class Refresher {
               } else {
                 unreported.remove(apex);
               }
-              return new Agenda.Next(timer(source, REFRESH_FROM_END), false);
+              // A NOTIFY of no change is what a primary sends that has just been put back.
+              boolean atOnce = confirmed && check.unverified && isToBeVerified(apex, check.beganAt);
+              return new Agenda.Next(atOnce ? 0 : timer(source, REFRESH_FROM_END), false);
             },
             replica.loop());
   }
@@ -324,6 +342,12 @@ public final class Refresher {
     Long last =
         copiedAt.getOrDefault(apex, copiedLately.getOrDefault(apex, upstream.copiedAt(apex)));
     return last == null || last > now || now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
+  }
+
+  private boolean isToBeVerified(Name apex, long now) {
+    Long last = verifiedAt.get(apex);
+    return unverified.contains(apex)
+        && (last == null || Math.abs(now - last) >= LEAST_AUDIT_PERIOD_MS);
   }
 
   private static RefreshFailure troubleOf(Throwable failure, Check check) {

@@ -144,7 +144,10 @@ class ChangedSourceTest {
       throws IOException {
     long boundMs = 24 * Rig.REFRESH_MS;
     rig.order(new OwnZoneCommand.SetBound(EARTH, boundMs));
-    for (int half = 1; half <= 4; half++) {
+    rig.scheduler.runFor(1000);
+    long before = rig.dialer.count(Type.AXFR); // the order prompts a check, and no step is held
+    assertThat(before).isEqualTo(2);
+    for (long half = before; half < before + 4; half++) {
       rig.scheduler.runFor(boundMs / 2 - 2 * Rig.REFRESH_MS);
       if (restarts) {
         rig.replica.restart(Files.createDirectory(folder.resolve("life" + half)));
@@ -286,7 +289,7 @@ class ChangedSourceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"the same", "respelt", "whole", "merged", "worded otherwise"})
-  void aSoundPrimaryIsNotCopiedForItsLastStep(String reply) {
+  void aSoundPrimaryIsCopiedAtMostOnceForItsLastStep(String reply) {
     step(5, 4, 5, LATER, 5);
     switch (reply) {
       case "respelt" -> retell(5, 4, OLD, 5, OLD.replace(" 60 ", " 30 "), LATER, 5);
@@ -298,7 +301,8 @@ class ChangedSourceTest {
     for (int i = 0; i < 3; i++) {
       rig.notifyOf("earth.");
     }
-    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(reply.equals("worded otherwise") ? 2 : 1);
+    assertThat(rig.dialer.count(Type.AXFR))
+        .isEqualTo(List.of("the same", "respelt").contains(reply) ? 1 : 2);
     assertThat(rig.alarms()).isEmpty();
 
     long asked = rig.dialer.count(Type.IXFR);
@@ -307,9 +311,28 @@ class ChangedSourceTest {
   }
 
   @Test
-  @KnownBug("primary-back-between-checks")
   void aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld() {
     publish(4, NEW);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @Test
+  void oneThatHasLostTheStepIsFoundOutAtItsNextTimedCheck() {
+    step(5, 4, 5, LATER, 5);
+    rig.scheduler.runFor(2 * Rig.BOUND_MS);
+    retell(6, NEW, 6);
+    rig.transfers.put(Type.IXFR, records(6, 5, OLD, 6, 6));
+    publish(6, NEW);
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @Test
+  @KnownBug("primary-back-between-checks")
+  void soIsOneWhoseLastStepIsTheSameInBothLives() {
+    step(5, 4, 5, LATER, 5);
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    publish(5, NEW, LATER);
     assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
   }
 }

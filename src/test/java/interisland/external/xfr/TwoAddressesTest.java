@@ -50,7 +50,8 @@ class TwoAddressesTest {
 
     publish(rig, 3);
     assertThat(rig.serial()).isEqualTo(3);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    // The first copy, and the comparison that follows the first step after it.
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(2);
   }
 
   @Test
