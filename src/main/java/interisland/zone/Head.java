@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,5 +31,10 @@ public record Head(long epoch, long sequence, byte[] chain, byte[] digest) {
   @Override
   public int hashCode() {
     return Objects.hash(epoch, sequence, Arrays.hashCode(chain));
+  }
+
+  /** The start of the hash chain, which is all that a partial replica has. It must not be empty. */
+  public int check() {
+    return ByteBuffer.wrap(chain).getInt();
   }
 }

@@ -173,7 +173,7 @@ final class FeedOrders {
     if (feed == null || listing == null || !feed.comparisons.isPutOff(listing.id())) {
       return false;
     }
-    restart(feed, feed.comparisons.settle(listing.id()));
+    restart(feed, feed.comparisons.waive(listing.id()));
     return true;
   }
 

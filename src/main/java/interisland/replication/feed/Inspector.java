@@ -331,7 +331,7 @@ final class Inspector {
         .findFirst()
         .map(
             listing ->
-                ("a hub's copy of %s waits until that origin has compared the names held here."
+                ("a copy of %s waits until that origin has compared the names held here."
                         + " `interisland refill %1$s` takes it now")
                     .formatted(listing.apex()))
         .orElse(

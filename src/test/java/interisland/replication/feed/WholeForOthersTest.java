@@ -2,13 +2,13 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.partial.Partials;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -209,7 +209,6 @@ class WholeForOthersTest {
   }
 
   @Test
-  @KnownBug("fork-after-the-comparison")
   void andEvenIfItDidSoJustAfterItHadComparedThem(@TempDir Path folder) {
     fetchAtCeres();
     Runnable rollBack = earth.copyMemory(folder);
@@ -228,7 +227,56 @@ class WholeForOthersTest {
     sea.network.open = (_, _) -> true;
     sea.run(900_000);
 
-    assertThat(ceres.zone("earth").head()).as("fork-after-the-comparison").isEqualTo(held);
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    hearTheOriginAgain();
+    assertThat(ceres.zone("earth").head()).isEqualTo(held);
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+  }
+
+  @Test
+  void aCopyThatIsBehindTheNamesIsNotShownIfItPassesThemOnAnotherBranch(@TempDir Path folder) {
+    fetchAtCeres();
+    List<StreamMessage> slow = new ArrayList<>();
+    sea.network.lost =
+        sent -> sent.from().equals("hub") && sent.to().equals("ceres") && slow.add(sent);
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    sea.awaitEqual("earth", earth, hub);
+    sea.run(2000);
+    Runnable rollBack = earth.copyMemory(folder);
+    sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("hub");
+    earth.edit("earth");
+    sea.run(2000);
+    slow.forEach(ceres.transport::receive);
+    sea.run(2000);
+    assertThat(ceres.zone("earth").whole()).isTrue();
+    assertThat(ceres.zone("earth").info().withheld()).isTrue();
+
+    var _ = holdReplies();
+    rollBack.run();
+    earth.edit("earth", 2, 1, 4);
+    sea.awaitEqual("earth", earth, hub);
+    sea.run(130_000);
+
+    assertThat(ceres.zone("earth").info().withheld()).isTrue();
+    assertThat(ceres.alarms()).anyMatch(alarm -> alarm.startsWith("forked-history"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 70, 150, 260, 1000})
+  void aBusyZonesCopyIsNotPutOff(int pauseMs) {
+    fetchAtCeres();
+    sea.network.sent.clear();
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
+    for (int edits = 0; !ceres.zone("earth").whole(); edits++) {
+      assertThat(edits * pauseMs).isLessThan(3000);
+      earth.edit("earth");
+      sea.run(pauseMs);
+    }
+    sea.awaitEqual("earth", earth, hub, ceres);
+    // A copy that is put off is declined in a new session.
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.channel() == Transport.Channel.CONTROL)
+        .noneMatch(sent -> Control.decode(sent.bytes()).body() instanceof Control.Open);
   }
 
   @Test

@@ -122,6 +122,9 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
       unproven.remove(apex);
     } else if (!shown || weigh(feed, old, copy) == Proof.OPEN) {
       unproven.add(apex, shown);
+      if (shown && !old.whole() && old.head().chain().length > 0) {
+        unproven.mustPass(apex, old.head());
+      }
     }
     boolean waited = unproven.has(apex);
     replicas.install(feed, listing, built, copy.head(), copy.confirmedAt());
@@ -137,7 +140,7 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
     if (feed.forks.unproven().has(apex)) {
       long floor = requireNonNull(feed.holdings.get(listing.id())).floor();
       long ahead = requireNonNull(context.zone(apex)).head().sequence() - floor;
-      switch (weigh(feed, apex, ahead, stamp)) {
+      switch (hasPassedElsewhere(feed, apex) ? Proof.PARTS : weigh(feed, apex, ahead, stamp)) {
         case FOLLOWS -> feed.forks.unproven().remove(apex);
         case PARTS -> disprove(feed, apex);
         case OPEN -> {}
@@ -146,6 +149,20 @@ public record Branches(Context context, Replicas replicas, Serving serving) {
     if (!feed.forks.unproven().has(apex)) {
       note(feed, apex, stamp);
     }
+  }
+
+  /** Whether a copy has reached the sequence of the names that it replaced, by another chain. */
+  private boolean hasPassedElsewhere(Feed feed, Name apex) {
+    Head names = feed.forks.unproven().toPass(apex);
+    Head now = requireNonNull(context.zone(apex)).head();
+    if (names == null
+        || names.epoch() != now.epoch()
+        || names.sequence() > now.sequence()
+        || names.sequence() < context.ledger().oldestSequence(apex)) {
+      return false;
+    }
+    Head passed = context.ledger().headAt(apex, names.sequence());
+    return passed.chain().length > 0 && passed.check() != names.check();
   }
 
   /** After a heartbeat: ends each wait for a version that the origin turns out to lack. */

@@ -3,23 +3,40 @@ package interisland.replication.feed.state;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The partial replicas that are to be filled by a hub's copy, by their zones' numbers. Each has had
- * its head sent to the hub and the origin, to be compared with their histories.
+ * The partial replicas that are to be filled by a copy, by their zones' numbers. Each has had its
+ * head sent to the upstream and the origin, to be compared with their histories.
  */
 public final class Comparisons {
   /** How far a comparison has come. */
   public enum Stage {
     ASKED,
-    /** The copy came before any answer, and is declined until one does. */
+    /** The copy came before the answer that it needs, and is declined until that one does. */
     PUT_OFF,
-    SETTLED
+    SETTLED,
+    /** An operator has ordered the copy, or nobody has the history to compare. */
+    WAIVED
   }
 
-  /** The sequence that was asked about. */
+  /** This upstream's copies descend from the names, as they were at this sequence. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Comparison(long sequence, Stage stage) {}
+  public record Proof(String upstream, long sequence) {}
+
+  /** The head of a copy that is later than the names: its sequence, and the start of its chain. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Later(String upstream, long sequence, int check) {}
+
+  /**
+   * One zone's comparison.
+   *
+   * @param sequence the one that was asked about
+   * @param later the copy that is put off, if it is later than the names
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Comparison(
+      long sequence, Stage stage, @Nullable Proof proof, @Nullable Later later) {}
 
   private final FeedRow row;
 
@@ -31,21 +48,35 @@ public final class Comparisons {
   public void asked(long id, long sequence) {
     row.comparisons.merge(
         id,
-        new Comparison(sequence, Stage.ASKED),
+        new Comparison(sequence, Stage.ASKED, null, null),
         (old, next) -> old.stage() == Stage.ASKED ? next : old);
   }
 
   /**
-   * Puts a copy off, and returns true, unless the replica has been compared. A reply that has moved
-   * it on from the sequence that was asked about has done that too.
+   * Puts off a copy that is behind the names, and returns true, unless they have been compared. A
+   * reply that has moved them on from the sequence that was asked about has done that too.
    */
   public boolean putOff(long id, long sequence) {
     Comparison open = row.comparisons.get(id);
-    boolean waits = open != null && open.stage() != Stage.SETTLED && open.sequence() == sequence;
+    boolean waits =
+        open != null
+            && (open.stage() == Stage.ASKED || open.stage() == Stage.PUT_OFF)
+            && open.sequence() == sequence;
     if (waits) {
-      row.comparisons.put(id, new Comparison(sequence, Stage.PUT_OFF));
+      row.comparisons.put(id, new Comparison(sequence, Stage.PUT_OFF, open.proof(), null));
     }
     return waits;
+  }
+
+  /** Puts off a copy that is later than the names. */
+  public void putOff(long id, long sequence, Later copy) {
+    row.comparisons.put(id, new Comparison(sequence, Stage.PUT_OFF, null, copy));
+  }
+
+  /** Whether a copy that is later than the names needs this proof, and lacks it. */
+  public boolean lacks(long id, Proof proof) {
+    Comparison open = row.comparisons.get(id);
+    return open == null || (open.stage() != Stage.WAIVED && !proof.equals(open.proof()));
   }
 
   public boolean isPutOff(long id) {
@@ -57,10 +88,30 @@ public final class Comparisons {
     return row.comparisons.keySet().stream().filter(this::isPutOff).toList();
   }
 
-  /** Returns whether the zone's copy had been put off. */
-  public boolean settle(long id) {
+  /** The zone's copy, if that is put off for being later than the names. */
+  public @Nullable Later later(long id) {
+    Comparison open = row.comparisons.get(id);
+    return open == null ? null : open.later();
+  }
+
+  /** Notes an answer, and what it proves. Returns whether the zone's copy had been put off. */
+  public boolean settle(long id, @Nullable Proof proof) {
     boolean waited = isPutOff(id);
-    row.comparisons.computeIfPresent(id, (_, old) -> new Comparison(old.sequence(), Stage.SETTLED));
+    row.comparisons.computeIfPresent(
+        id,
+        (_, old) ->
+            old.stage() == Stage.WAIVED
+                ? old
+                : new Comparison(
+                    old.sequence(), Stage.SETTLED, proof == null ? old.proof() : proof, null));
+    return waited;
+  }
+
+  /** Lets any copy in. Returns whether one had been put off. */
+  public boolean waive(long id) {
+    boolean waited = isPutOff(id);
+    row.comparisons.computeIfPresent(
+        id, (_, old) -> new Comparison(old.sequence(), Stage.WAIVED, null, null));
     return waited;
   }
 

@@ -3,6 +3,7 @@ package interisland.replication.feed.subscribe;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.Feed;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -55,6 +57,26 @@ public final class FeedReceiver {
 
   Lookahead lookahead() {
     return lookahead;
+  }
+
+  /**
+   * A test of whether the message has a copy that is later than the names which it would replace,
+   * and is not known to descend from them. The test changes nothing, and may be repeated.
+   */
+  BooleanSupplier outrunsNames(Feed feed, byte[] message) {
+    Map<Long, Head> heads = new HashMap<>();
+    try {
+      if (FeedMessage.decode(message) instanceof FeedMessage.CopyEnds ends) {
+        FeedMessage.items(ends.groups())
+            .filter(FeedMessage.CopyEnd::install)
+            .forEach(end -> heads.put(end.last().id(), end.head()));
+      }
+    } catch (MalformedException | Refusal _) {
+      // The command that applies it meets the same fault, and rejects it.
+    }
+    return () ->
+        heads.entrySet().stream()
+            .anyMatch(copy -> copies.isUnprovenAhead(feed, copy.getKey(), copy.getValue()));
   }
 
   /** Begins the slow part of a message that will be applied next on its lane. */

@@ -4,13 +4,13 @@ import interisland.replication.feed.model.Discards;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.state.Comparisons;
 import interisland.replication.feed.state.ReplacedNames;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Head;
 import interisland.zone.Zone;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the hash chains of partial replicas that full copies are about to replace. An origin
  * that resumes from a snapshot of its memory may begin no run, so its stamps show no fork, and only
- * an island with the zone's history can. It runs only while a command is applied.
+ * an island with the zone's history can.
+ *
+ * <p>An answer says nothing of a copy that is made afterwards, as the origin may go back in
+ * between. So a copy that is later than the names needs an answer from the island that sends it, or
+ * one that names both. An earlier copy proves itself when it reaches them. It runs only while a
+ * command is applied.
  */
 public record FetchedHeads(Context context, Replicas replicas) {
   /**
@@ -41,11 +46,16 @@ public record FetchedHeads(Context context, Replicas replicas) {
         .forEach(
             question -> {
               context.send(upstream, new Control(feed.origin, feed.session.number(), question));
+              question.heads().forEach(head -> feed.comparisons.asked(head.id(), head.sequence()));
               if (!upstream.equals(feed.origin)) {
-                question
-                    .heads()
-                    .forEach(head -> feed.comparisons.asked(head.id(), head.sequence()));
                 context.send(feed.origin, new Control(feed.origin, 0, question));
+                return;
+              }
+              // If the origin disagrees, it ends this session before it sends a copy.
+              for (Control.Position head : question.heads()) {
+                if (!feed.comparisons.isPutOff(head.id())) {
+                  settle(feed, head.id(), new Comparisons.Proof(upstream, head.sequence()));
+                }
               }
             });
   }
@@ -72,8 +82,11 @@ public record FetchedHeads(Context context, Replicas replicas) {
 
   /** A partial replica has only the start of its chain. */
   private static Control.Position position(long id, Head head) {
-    int check = ByteBuffer.wrap(head.chain()).getInt();
-    return new Control.Position(id, head.sequence(), check, Control.Mode.FOLLOW);
+    return new Control.Position(id, head.sequence(), head.check(), Control.Mode.FOLLOW);
+  }
+
+  private static Control.Position position(long id, Comparisons.Later copy) {
+    return new Control.Position(id, copy.sequence(), copy.check(), Control.Mode.FOLLOW);
   }
 
   private static Control.Position position(ReplacedNames.Version version) {
@@ -147,6 +160,10 @@ public record FetchedHeads(Context context, Replicas replicas) {
     }
     settle(feed, answer.heads()).forEach(version -> feed.replacedNames.addFork(version.apex()));
     for (Control.Position head : answer.heads()) {
+      Comparisons.Later copy = feed.comparisons.later(head.id());
+      if (copy != null && head.equals(position(head.id(), copy))) {
+        settle(feed, head.id(), null); // the next copy may be of the origin's branch
+      }
       Listing listing = feed.catalog.get(head.id());
       if (listing != null && head.equals(fetched(context, feed, listing))) {
         feed.forks.addApex(listing.apex());
@@ -157,12 +174,40 @@ public record FetchedHeads(Context context, Replicas replicas) {
   }
 
   /**
-   * Puts off a hub's copy that would replace names which nobody has compared, and returns whether
-   * it did. The names are served meanwhile.
+   * Puts off a copy that would replace names, and is not known to be of their history. Returns
+   * whether it did. The names are served meanwhile.
    */
   boolean putOff(Feed feed, Listing listing, Head copy) {
-    Control.Position held = feed.session.isWith(feed.origin) ? null : replaced(feed, listing, copy);
-    return held != null && feed.comparisons.putOff(held.id(), held.sequence());
+    Control.Position held = replaced(feed, listing, copy);
+    if (held == null) {
+      return false;
+    }
+    if (copy.sequence() <= held.sequence()) {
+      return feed.comparisons.putOff(held.id(), held.sequence());
+    }
+    boolean waits = isUnprovenAhead(feed, listing, copy);
+    if (waits) {
+      feed.comparisons.putOff(
+          held.id(),
+          held.sequence(),
+          new Comparisons.Later(upstream(feed), copy.sequence(), copy.check()));
+    }
+    return waits;
+  }
+
+  /** Whether a copy is later than the names, and nobody has said that it descends from them. */
+  boolean isUnprovenAhead(Feed feed, Listing listing, Head copy) {
+    Control.Position held = fetched(context, feed, listing);
+    return held != null
+        && copy.sequence() > held.sequence()
+        && copy.chain().length > 0
+        && !feed.forks.isCarried(listing.apex())
+        && feed.comparisons.lacks(
+            held.id(), new Comparisons.Proof(upstream(feed), held.sequence()));
+  }
+
+  private static String upstream(Feed feed) {
+    return Objects.requireNonNull(feed.session.upstream());
   }
 
   /** The position of the names that a copy replaces, unless it is of their very version. */
@@ -202,6 +247,12 @@ public record FetchedHeads(Context context, Replicas replicas) {
     if (feed.comparisons.forgetIf(id -> fetched(feed, id) == null)) {
       feed.endSession(); // its opening declined the copy
     }
+    for (long id : feed.comparisons.putOff()) {
+      Comparisons.Later copy = feed.comparisons.later(id);
+      if (copy != null && Objects.requireNonNull(fetched(feed, id)).sequence() >= copy.sequence()) {
+        settle(feed, id, null);
+      }
+    }
     // Nobody can compare these any more. They stay only if the origin may have lost them.
     feed
         .replacedNames
@@ -209,17 +260,24 @@ public record FetchedHeads(Context context, Replicas replicas) {
         .stream()
         .filter(each -> each.epoch() == feed.epoch() && !feed.forks.hasApex(each.apex()))
         .forEach(this::drop);
-    List<Control.Position> open =
+    List<List<Control.Position>> open =
         Stream.concat(
-                feed.replacedNames.open().stream().map(FetchedHeads::position),
-                feed.comparisons.putOff().stream().map(id -> fetched(feed, id)))
+                feed.replacedNames.open().stream().map(version -> List.of(position(version))),
+                feed.comparisons.putOff().stream().map(id -> namesAndCopy(feed, id)))
             .toList();
     if (!open.isEmpty() && feed.replacedNames.ask(ForgottenZones.questionAbout(feed, List.of()))) {
       open.stream()
-          .gather(Gatherers.windowFixed(Control.MAX_POSITIONS))
+          .gather(Gatherers.windowFixed(Control.MAX_POSITIONS / 2))
+          .map(some -> some.stream().flatMap(List::stream).toList())
           .map(heads -> new Control(feed.origin, 0, new Control.Compare(feed.epoch(), heads)))
           .forEach(question -> context.send(feed.origin, question));
     }
+  }
+
+  private List<Control.Position> namesAndCopy(Feed feed, long id) {
+    Control.Position names = Objects.requireNonNull(fetched(feed, id));
+    Comparisons.Later copy = feed.comparisons.later(id);
+    return copy == null ? List.of(names) : List.of(names, position(id, copy));
   }
 
   /** Names that the origin cannot compare stay among the discards, with no alarm. */
@@ -230,11 +288,27 @@ public record FetchedHeads(Context context, Replicas replicas) {
     } else if (!feed.session.isWith(from)) {
       return;
     }
-    for (Control.Position head :
-        Stream.concat(answer.same().stream(), answer.unknown().stream()).toList()) {
-      if (feed.comparisons.settle(head.id())) {
+    for (Control.Position head : answer.unknown()) {
+      if (feed.comparisons.waive(head.id())) {
         feed.endSession(); // its opening declined the copy
       }
+    }
+    Set<Control.Position> same = Set.copyOf(answer.same());
+    for (Control.Position head : answer.same()) {
+      Comparisons.Later copy = feed.comparisons.later(head.id());
+      if (!from.equals(feed.origin)) {
+        settle(feed, head.id(), new Comparisons.Proof(from, head.sequence()));
+      } else if (copy == null) {
+        settle(feed, head.id(), null);
+      } else if (head.sequence() < copy.sequence() && same.contains(position(head.id(), copy))) {
+        settle(feed, head.id(), new Comparisons.Proof(copy.upstream(), head.sequence()));
+      }
+    }
+  }
+
+  private static void settle(Feed feed, long id, Comparisons.@Nullable Proof proof) {
+    if (feed.comparisons.settle(id, proof)) {
+      feed.endSession(); // its opening declined the copy
     }
   }
 

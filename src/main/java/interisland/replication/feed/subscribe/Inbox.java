@@ -16,10 +16,12 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.SessionStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,10 +34,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class Inbox {
   static final long MAX_PARKED_BYTES = 1L << 30;
+  private static final long NAMES_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
   private record Place(Feed feed, long session, long streamMessage) {}
 
+  private record Lane(String origin, SessionStream lane) {}
+
+  private record Wait(Place place, long sinceNanos, BooleanSupplier outrunsNames) {}
+
+  private final Map<Lane, Wait> waits = new HashMap<>();
   private final Context context;
   private final FeedReceiver receiver;
   private final BulletinReceiver bulletins;
@@ -54,7 +62,7 @@ public final class Inbox {
     if (number == feed.lanes.applied(lane)
         && !feed.incoming.isUnderWay()
         && !envelope.more()
-        && !isHeavy(lane, envelope)
+        && !isLeftToLeader(feed, lane, envelope)
         && isDue(feed, lane, envelope)) {
       feed.lanes.advance(lane);
       date(feed, envelope);
@@ -74,7 +82,7 @@ public final class Inbox {
     }
     for (SessionStream each : SessionStream.values()) {
       FeedEnvelope next = ready(feed, each);
-      if (next != null && !isHeavy(each, next)) {
+      if (next != null && !isLeftToLeader(feed, each, next)) {
         resume(feed, each);
         return;
       }
@@ -105,11 +113,42 @@ public final class Inbox {
       return bulletins.isRipe(feed, intake) ? SessionStream.QUICK : null;
     }
     lookAhead(feed);
-    if (ready(feed, SessionStream.QUICK) != null) {
+    if (mayResume(feed, SessionStream.QUICK)) {
       return SessionStream.QUICK;
     }
     boolean ripe = receiver.lookahead().isRipe(feed.origin);
-    return ripe && ready(feed, SessionStream.BULK) != null ? SessionStream.BULK : null;
+    return ripe && mayResume(feed, SessionStream.BULK) ? SessionStream.BULK : null;
+  }
+
+  /**
+   * A copy that is later than the names held waits a little for the reply that brings them up to
+   * it. That reply leaves at about the same time, and spares the copy from being put off.
+   */
+  private boolean mayResume(Feed feed, SessionStream lane) {
+    FeedEnvelope first = ready(feed, lane);
+    if (first == null || !hasCopies(first)) {
+      return first != null;
+    }
+    Place place = new Place(feed, feed.session.number(), feed.lanes.applied(lane));
+    long now = context.replica().loop().nanos();
+    Wait wait =
+        waits.compute(
+            new Lane(feed.origin, lane),
+            (_, known) -> {
+              if (known != null && known.place.equals(place)) {
+                return known;
+              }
+              ByteWriter message = new ByteWriter();
+              gather(feed, lane, message);
+              return new Wait(place, now, receiver.outrunsNames(feed, message.toBytes()));
+            });
+    return now - wait.sinceNanos >= NAMES_WAIT_NANOS || !wait.outrunsNames.getAsBoolean();
+  }
+
+  private boolean isLeftToLeader(Feed feed, SessionStream lane, FeedEnvelope first) {
+    return isHeavy(lane, first)
+        || (hasCopies(first)
+            && (first.more() || receiver.outrunsNames(feed, first.body()).getAsBoolean()));
   }
 
   public void resume(Feed feed, SessionStream lane) {
@@ -196,8 +235,12 @@ public final class Inbox {
 
   /** Whether the message is slow to apply, as the end of a large copy is. */
   private static boolean isHeavy(SessionStream lane, FeedEnvelope first) {
+    return lane == SessionStream.BULK && hasCopies(first);
+  }
+
+  private static boolean hasCopies(FeedEnvelope first) {
     byte[] body = first.body();
-    return lane == SessionStream.BULK && body.length > 0 && body[0] == FeedMessage.COPIES;
+    return body.length > 0 && body[0] == FeedMessage.COPIES;
   }
 
   /** Notes the earliest time at which a heartbeat can have been made, or 0 if it comes undated. */
