@@ -264,7 +264,8 @@ public final class Refresher {
     HeapShare.Lease lease = heap.lease();
     Check check =
         new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
-    boolean audited = true; // only the records show every rollback
+    boolean audited =
+        isAuditDue(source, check.beganAt) || (!asked && isToBeVerified(apex, check.beganAt));
     return CompletableFuture.completedFuture(check)
         .thenCompose(_ -> check.run(held, inDoubt, audited, asked))
         .exceptionallyComposeAsync(failure -> followUp(check, failure), replica.loop())

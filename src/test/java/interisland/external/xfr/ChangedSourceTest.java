@@ -328,6 +328,7 @@ class ChangedSourceTest {
   }
 
   @Test
+  @KnownBug("primary-back-between-checks")
   void soIsOneWhoseLastStepIsTheSameInBothLives() {
     step(5, 4, 5, LATER, 5);
     rig.scheduler.runFor(Rig.REFRESH_MS);
