@@ -114,6 +114,10 @@ final class Trial {
     if (forCovering.nextInt(STORY_ODDS) == 0) {
       stories.add(new Covering(new SideZones(this, forCovering)));
     }
+    SplittableRandom forMailing = new SplittableRandom(~seed).split().split();
+    if (forMailing.nextInt(STORY_ODDS) == 0) {
+      stories.add(new Mailing(new SideZones(this, forMailing), requests, hasTightCaps(seed)));
+    }
     world.starting =
         machine -> {
           if (!stories.isEmpty()) {

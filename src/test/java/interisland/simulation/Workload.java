@@ -94,6 +94,12 @@ final class Workload {
             records.add(
                 new Rr(
                     below(label, apex), Type.CNAME, TTL, below(pick(ASKED), pick(apexes)).wire())));
+    // Whoever asks for the apex is sent these names too.
+    for (Name host :
+        List.of(below("h0", apex), below("a0", apex), below("p.wild", apexes.getLast()))) {
+      records.add(
+          new Rr(apex, Type.MX, TTL, new ByteWriter().u8(0).u8(1).raw(host.wire()).toBytes()));
+    }
     IntStream.range(0, bulk).forEach(number -> records.add(address(bulkName(number, apex))));
     bulkNames = Math.max(bulkNames, bulk);
     return records;

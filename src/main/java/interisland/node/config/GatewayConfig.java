@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.wire.Related;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  *     name resolves at the first try. It is zero by default, since a held miss does not get its
  *     ticket at once. Set it where a round trip takes under two seconds. See
  *     journal/waiting-for-replies.md
+ * @param relatedNames how many names one miss may bring along
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
@@ -55,6 +57,7 @@ public record GatewayConfig(
     Optional<Integer> ticketsPerAddress,
     Duration waitForReply,
     boolean keepCopies,
+    int relatedNames,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
@@ -104,6 +107,9 @@ public record GatewayConfig(
             .map(v -> Duration.ofMillis(Math.round(1000 * v.number(0, MAX_WAIT_FOR_REPLY_S))))
             .orElse(Duration.ZERO),
         top.flag("keep_copies", true),
+        top.optional("related_names")
+            .map(v -> v.count(0, Related.MOST_ALLOWANCE))
+            .orElse(Related.DEFAULT_ALLOWANCE),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
   }

@@ -135,6 +135,7 @@ public final class StatusRoutes implements RouteGroup {
     metrics.gauge("tickets_open", "The island's pending tickets.", tickets.open());
     metrics.counter("tickets_issued", "Tickets issued by the island.", tickets.issued());
     metrics.counter("requests_sent", "Names requested by the island.", partials.requestsSent());
+    metrics.counter("related_names", "Related names sent unasked.", partials.relatedNames());
     view.ifPresent(shown -> addZones(metrics, zones(shown)));
     extras.metrics(metrics);
     metrics.replyTo(call);

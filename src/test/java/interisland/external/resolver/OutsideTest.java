@@ -176,6 +176,23 @@ class OutsideTest {
   }
 
   @Test
+  void relatedNamesComeUnaskedAndOneThatFailsDelaysNoTicket() {
+    publish(
+        "www.earth. 5 IN MX 1 dead.earth.",
+        "www.earth. 5 IN MX 2 mx.earth.",
+        "mx.earth. 5 IN MX 1 last.earth.",
+        "last.earth. 5 IN A 10.0.0.1");
+    broken.add("dead.earth.");
+    String ticket = mars.ask("www.earth.");
+    world.settle();
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(status("last.earth.", Type.A)).isEqualTo(Status.OK);
+    assertThat(status("_dmarc.www.earth.", Type.A)).isEqualTo(Status.NXDOMAIN);
+    assertThat(status("dead.earth.", Type.A)).isEqualTo(Status.MISS);
+    assertThat(mars.partials.requestsSent()).isOne();
+  }
+
+  @Test
   void onlyATypeThatWasAskedForIsEverDenied() {
     broken.add("www.earth.MX");
     fetch(mars, "www.earth.");
@@ -194,6 +211,7 @@ class OutsideTest {
 
   @Test
   void aNameIsRefreshedByItsTtlWithAFloorAndOnlyAChangeIsASerial(@TempDir Path folder) {
+    mars.partials.allowRelated(0); // every query is counted
     open(APEX, 100, 20 * BOUND_MS);
     fetch(mars, "www.earth.", "slow.earth.");
     Rr soa = mars.zone("earth").soa();
@@ -818,6 +836,7 @@ class OutsideTest {
 
   @Test
   void oneNameThatStaysExpiredRaisesNoAlarmAfterItsFirstBackOff() {
+    mars.partials.allowRelated(0); // every query is counted
     fetch(mars, "www.earth.", "slow.earth.");
     Set<String> expired = new HashSet<>(Set.of("www.earth."));
     dialer.script =

@@ -345,7 +345,7 @@ class RestorationTest {
     zones.hold(MARS, MARS, whole.verdict(MARS));
     zones.advance(MARS, requireNonNull(whole.soa()), head);
     var _ = island.partials().want(Name.of("www.mars."), Type.A, false);
-    var _ = island.partials().apply(new PartialCommand.Ask("mars", 1000));
+    var _ = island.partials().apply(new PartialCommand.Ask("mars", 1000, 0));
   }
 
   @ParameterizedTest

@@ -34,7 +34,8 @@ class UnknownFieldsTest {
   @Test
   void atTheEndOfAMessage() {
     var asking =
-        new NameRequest.Message(5, List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)));
+        new NameRequest.Message(
+            5, List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)), 64);
     var reply = new Reply(1, 5, true, List.of(SECTION, SECTION), List.of(WWW));
     var late = new LateReply(1, 2, 3, List.of(SECTION), 4);
 

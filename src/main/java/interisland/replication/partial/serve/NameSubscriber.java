@@ -205,6 +205,7 @@ public final class NameSubscriber {
   void clear() {
     if (!zones.isEmpty()) {
       leaveFrom(Watches.ALL);
+      store.deletePrefix(PartialTable.ALLOWANCES.key(island).toBytes());
     }
     setSweep(null);
     written.clear();

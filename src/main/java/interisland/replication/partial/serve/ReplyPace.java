@@ -42,7 +42,8 @@ final class ReplyPace {
     long room = due ? transport.room(island, Transport.Channel.BULK) : 0;
     return room <= 0
         ? null
-        : new PartialCommand.AnswerInBulk(island, (int) Math.min(room, ReplyWriter.MAX_BYTES));
+        : new PartialCommand.AnswerInBulk(
+            island, (int) Math.min(room, ReplyWriter.MAX_BYTES), transport.isRationed(island));
   }
 
   PartialCommand.@Nullable Answer next(NameSubscriber subscriber) {
@@ -80,6 +81,7 @@ final class ReplyPace {
       }
     }
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
-    return new PartialCommand.Answer(subscriber.island, maxBytes, heartbeat);
+    return new PartialCommand.Answer(
+        subscriber.island, maxBytes, heartbeat, transport.isRationed(subscriber.island));
   }
 }

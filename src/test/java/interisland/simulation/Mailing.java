@@ -1,0 +1,120 @@
+package interisland.simulation;
+
+import interisland.dns.Name;
+import interisland.replication.partial.wire.Related;
+import interisland.zone.Zone;
+import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Answer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Hosts ask for the top of an SPF tree that is far too large and keeps changing, and may be sent no
+ * more of it than their allowance. Once the faults are over they ask for a small mail domain, whose
+ * every name must come with the first.
+ */
+final class Mailing implements Story {
+  private static final int TREE = 150;
+  private static final List<String> JOB =
+      List.of("mx", "_25._tcp.mx", "_dmarc.corp", "_outer", "_inner");
+
+  private final SideZones zones;
+  private final Requests requests;
+  private final boolean rationed;
+  private final Site home;
+  private final Name apex;
+  private final Map<Site, Set<Name>> everHeld = new HashMap<>();
+
+  Mailing(SideZones zones, Requests requests, boolean rationed) {
+    this.zones = zones;
+    this.requests = requests;
+    this.rationed = rationed;
+    home = zones.pick(zones.world.sites());
+    apex = SideZones.name("mail", home);
+    zones.world.outside.repeat(200, this::count);
+  }
+
+  @Override
+  public void order() {
+    if (hasZone()) {
+      String edit = policy("_" + (1 + zones.random.nextInt(8)), anyNode(), anyNode());
+      zones.write(home, apex, RecordText.parse(edit), () -> {});
+    }
+  }
+
+  @Override
+  public void use() {
+    zones.askAnywhere(name("_1"));
+  }
+
+  @Override
+  public Optional<String> owed() {
+    if (!hasZone()) {
+      return Optional.of(home.name() + " lacks " + apex);
+    }
+    Optional<String> owed = zones.owedEverywhere(home, apex, name("corp"));
+    if (owed.isEmpty() && !rationed && !zones.hasRestored()) {
+      for (Site site : zones.world.sites()) {
+        for (String label : JOB) {
+          zones.referee.require(
+              SideZones.lookUp(site.voters().getFirst(), name(label)).status()
+                  != Answer.Status.MISS,
+              Invariant.JOB_TAKES_ONE_TRIP,
+              () -> site.name() + " has " + name("corp") + " without " + name(label));
+        }
+      }
+    }
+    return owed;
+  }
+
+  private boolean hasZone() {
+    if (zones.own(home, apex).isPresent()) {
+      return true;
+    }
+    List<String> records = new ArrayList<>();
+    records.add(name("corp") + " 300 IN MX 10 " + name("mx"));
+    records.add(policy("corp", "_outer"));
+    records.add(policy("_outer", "_inner"));
+    for (int node = 1; node < TREE; node++) {
+      records.add(policy("_" + node, "_" + 2 * node, "_" + (2 * node + 1)));
+    }
+    return zones.require(home, apex, 1, records.toArray(String[]::new));
+  }
+
+  private void count() {
+    for (Site site : zones.world.sites()) {
+      Set<Name> held = everHeld.computeIfAbsent(site, _ -> new HashSet<>());
+      for (Machine machine : site.machines()) {
+        Zone zone =
+            machine.isUp() ? machine.gateway().island().state().view().zones().get(apex) : null;
+        if (zone != null && !zone.whole()) {
+          zone.names().forEach(held::add);
+        }
+      }
+      long allowed = requests.sentBy(site.name(), apex) * (1 + Related.DEFAULT_ALLOWANCE);
+      zones.referee.require(
+          held.size() <= allowed,
+          Invariant.RELATED_IS_BOUNDED,
+          () -> site.name() + " was sent " + held.size() + " names, and allowed " + allowed);
+    }
+  }
+
+  private String anyNode() {
+    return "_" + (1 + zones.random.nextInt(2 * TREE));
+  }
+
+  private String policy(String owner, String... includes) {
+    List<String> terms = Stream.of(includes).map(label -> " include:" + name(label)).toList();
+    return name(owner) + " 300 IN TXT \"v=spf1" + String.join("", terms) + "\"";
+  }
+
+  private Name name(String labels) {
+    return Workload.below(labels, apex);
+  }
+}
