@@ -58,14 +58,13 @@ public final class Comparisons {
    */
   public boolean putOff(long id, long sequence) {
     Comparison open = row.comparisons.get(id);
-    boolean waits =
-        open != null
-            && (open.stage() == Stage.ASKED || open.stage() == Stage.PUT_OFF)
-            && open.sequence() == sequence;
-    if (waits) {
-      row.comparisons.put(id, new Comparison(sequence, Stage.PUT_OFF, open.proof(), null));
+    if (open == null
+        || (open.stage() != Stage.ASKED && open.stage() != Stage.PUT_OFF)
+        || open.sequence() != sequence) {
+      return false;
     }
-    return waits;
+    row.comparisons.put(id, new Comparison(sequence, Stage.PUT_OFF, open.proof(), null));
+    return true;
   }
 
   /** Puts off a copy that is later than the names. */
