@@ -75,6 +75,16 @@ class TlsAndKeylessClientsIT {
   }
 
   @Test
+  void anyServerNameIsTakenAndSoIsAnOfferOfHttp10() {
+    for (String name : List.of("gw.earth.", "fd00::53", "g_w")) {
+      assertThat(site.run("kdig", "@" + NODE, "+tls", "+tls-sni=" + name, "h1.shop.earth").ok())
+          .contains("192.0.2.1");
+    }
+    assertThat(site.run("curl", "-ski", "--http1.0", "https://" + NODE + ":8053/healthz").ok())
+        .contains(" 200");
+  }
+
+  @Test
   void onlyTheNamedAddressCopiesOnlyItsZonesWithoutAKey() {
     assertThat(site.dig(PRIVATE, "block.earth.", "AXFR")).contains("XFR size");
     assertThat(site.dig(PRIVATE, "earth.", "AXFR")).contains("Transfer failed");

@@ -1,5 +1,9 @@
 package interisland.base.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+
+import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
@@ -7,21 +11,56 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Reads the private key of a certificate. */
+/** Reads certificates and their private keys from PEM text, which may hold both. */
 public final class CertifiedKeys {
   private CertifiedKeys() {}
 
+  /** The certificates, in order. Text without any PEM block is taken for DER. */
+  public static Certificate[] certificates(byte[] text) throws CertificateException {
+    String pem = new String(text, ISO_8859_1);
+    String own = blocks("CERTIFICATE|PKCS7", pem).map(MatchResult::group).collect(joining("\n"));
+    Certificate[] all =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(
+                new ByteArrayInputStream(
+                    pem.contains("-----BEGIN") ? own.getBytes(ISO_8859_1) : text))
+            .toArray(Certificate[]::new);
+    if (all.length == 0) {
+      throw new CertificateException("there is no certificate in it");
+    }
+    return all;
+  }
+
+  private static Stream<MatchResult> blocks(String labels, String pem) {
+    return Pattern.compile("-----BEGIN (" + labels + ")-----([^-]+)-----END \\1-----")
+        .matcher(pem)
+        .results();
+  }
+
   /**
-   * Reads a key in PKCS #8 and base64, and checks that it is the certificate's. TLS would accept a
-   * wrong key, and then fail every handshake.
+   * Reads a key in PKCS #8, and checks that it is the certificate's. TLS would accept a wrong key,
+   * and then fail every handshake.
    */
-  public static PrivateKey read(String base64, Certificate certificate)
+  public static PrivateKey read(String pem, Certificate certificate)
       throws GeneralSecurityException {
+    String base64 =
+        blocks("PRIVATE KEY", pem)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidKeyException(
+                        "no 'BEGIN PRIVATE KEY' block; 'openssl pkcs8 -topk8 -nocrypt' makes one"))
+            .group(2);
     PrivateKey key =
         KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
             .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));

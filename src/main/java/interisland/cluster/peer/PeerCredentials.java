@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import interisland.base.codec.CertifiedKeys;
 import interisland.base.codec.Pem;
 import interisland.base.health.Refusal;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -14,7 +13,6 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +85,7 @@ public record PeerCredentials(
   public SSLContext context() {
     try {
       Certificate[] chain = certificates(certificate);
-      PrivateKey key = CertifiedKeys.read(privateKey.replaceAll("-----[A-Z ]+-----", ""), chain[0]);
+      PrivateKey key = CertifiedKeys.read(privateKey, chain[0]);
       // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
@@ -123,13 +121,6 @@ public record PeerCredentials(
   }
 
   private static Certificate[] certificates(String pem) throws CertificateException {
-    Certificate[] all =
-        CertificateFactory.getInstance("X.509")
-            .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
-            .toArray(Certificate[]::new);
-    if (all.length == 0) {
-      throw new CertificateException("no certificate found");
-    }
-    return all;
+    return CertifiedKeys.certificates(pem.getBytes(UTF_8));
   }
 }

@@ -40,7 +40,7 @@ record PeerNames(Set<Certificate> listed, Set<String> members) {
     try {
       return host.contains(":")
           ? InetAddress.ofLiteral(host).getHostAddress()
-          : host.toLowerCase(Locale.ROOT);
+          : host.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
     } catch (IllegalArgumentException _) {
       return host;
     }

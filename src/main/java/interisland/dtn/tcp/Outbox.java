@@ -30,20 +30,21 @@ final class Outbox {
 
   private final Deque<Message> data = new ArrayDeque<>();
 
-  /** When each unfinished transfer was offered, in nanoseconds. */
-  private final SequencedMap<Long, Long> offeredAt = new LinkedHashMap<>();
+  private record Offer(long nanos, int bytes) {}
+
+  private final SequencedMap<Long, Offer> unfinished = new LinkedHashMap<>();
 
   private long transfers;
   private long movedAt;
   private boolean closed;
 
   /** Numbers a transfer, and queues the messages that the function makes for that number. */
-  synchronized void offer(LongFunction<List<byte[]>> messages) {
+  synchronized void offer(int bundleBytes, LongFunction<List<byte[]>> messages) {
     long transfer = transfers++;
-    if (offeredAt.isEmpty()) {
+    if (unfinished.isEmpty()) {
       moved();
     }
-    offeredAt.put(transfer, System.nanoTime());
+    unfinished.put(transfer, new Offer(System.nanoTime(), bundleBytes));
     messages.apply(transfer).forEach(bytes -> data.add(new Message(transfer, bytes)));
     notifyAll();
   }
@@ -71,9 +72,18 @@ final class Outbox {
     movedAt = System.nanoTime();
   }
 
+  /** The peer has taken so many bytes of a bundle. */
+  synchronized void acknowledged(long transfer, long bytes) {
+    moved();
+    Offer offer = unfinished.get(transfer);
+    if (offer != null && bytes >= offer.bytes) {
+      finish(transfer);
+    }
+  }
+
   /** The peer has taken a whole bundle. */
   synchronized void finish(long transfer) {
-    if (offeredAt.remove(transfer) != null) {
+    if (unfinished.remove(transfer) != null) {
       moved();
     }
   }
@@ -106,17 +116,19 @@ final class Outbox {
   }
 
   synchronized int unfinished() {
-    return offeredAt.size();
+    return unfinished.size();
   }
 
   /** How long the oldest unfinished bundle has waited. */
   synchronized Duration longestWait() {
-    return offeredAt.isEmpty() ? Duration.ZERO : since(offeredAt.sequencedValues().getFirst());
+    return unfinished.isEmpty()
+        ? Duration.ZERO
+        : since(unfinished.sequencedValues().getFirst().nanos);
   }
 
   /** How long bundles have waited while nothing crossed. */
   synchronized Duration standstill() {
-    return offeredAt.isEmpty() ? Duration.ZERO : since(movedAt);
+    return unfinished.isEmpty() ? Duration.ZERO : since(movedAt);
   }
 
   private static Duration since(long nanos) {

@@ -105,7 +105,7 @@ abstract sealed class Session permits StcpSession, TcpclSession {
   /** Never blocks. A bundle that cannot be queued is lost. */
   final void send(byte[] bundle) {
     if (isOpen() && bundle.length <= largestBundle() && outbox.unfinished() < 2 * MAX_UNFINISHED) {
-      outbox.offer(transfer -> messages(transfer, bundle));
+      outbox.offer(bundle.length, transfer -> messages(transfer, bundle));
     }
   }
 

@@ -249,8 +249,8 @@ final class TcpclSession extends Session {
   private void readAck(DataInputStream in) throws IOException {
     int flags = in.readUnsignedByte();
     long number = in.readLong();
-    in.skipNBytes(Long.BYTES);
-    outbox.moved();
+    // Some agents do not repeat the flags, so the length also shows the end.
+    outbox.acknowledged(number, in.readLong());
     if ((flags & SEGMENT_END) != 0) {
       outbox.finish(number);
     }

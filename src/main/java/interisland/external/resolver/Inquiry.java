@@ -232,12 +232,8 @@ record Inquiry(
 
   private Part read(Message reply, int type) {
     boolean absent = reply.getRcode() == Rcode.NXDOMAIN;
-    // A resolver that filters names denies them with neither flag.
-    if (reply.getQuestion() == null
-        || !(absent
-            || reply.getHeader().getFlag(Flags.RA)
-            || reply.getHeader().getFlag(Flags.AA))) {
-      throw unsound("it does not recurse for this island");
+    if (reply.getQuestion() == null) {
+      throw unsound("its answer does not fit the question");
     }
     // After an alias, the rcode and the other records are about its target.
     Part alias = answer(reply, Type.CNAME);
@@ -263,7 +259,10 @@ record Inquiry(
       }
       refers |= record.getType() == Type.NS;
     }
-    if (refers && !absent) {
+    // Filters and proxies may set neither flag, so only a reply that says nothing needs one.
+    if (!absent && !reply.getHeader().getFlag(Flags.RA) && !reply.getHeader().getFlag(Flags.AA)) {
+      throw unsound("it does not recurse for this island");
+    } else if (refers && !absent) {
       throw unsound("it gave a referral");
     }
     checkDenial(absent, type, null);

@@ -18,7 +18,7 @@ public final class Addresses {
   /** The last label begins with a letter, so that a mistyped IP address is no host name. */
   private static final Pattern NAMED =
       Pattern.compile(
-          "(?<host>(%s\\.){0,126}(?=[a-zA-Z])%<s):(?<port>[1-9][0-9]{0,4})".formatted(LABEL));
+          "(?<host>(%s\\.){0,126}(?=[a-zA-Z])%<s\\.?):(?<port>[1-9][0-9]{0,4})".formatted(LABEL));
 
   private Addresses() {}
 
@@ -43,7 +43,11 @@ public final class Addresses {
   /** A member's address, which may have a host name. That is left unresolved. */
   public static InetSocketAddress parseMember(String text) {
     Matcher named = NAMED.matcher(text);
-    if (!named.matches()) {
+    if (!named.matches() && !text.startsWith("[") && text.chars().anyMatch(Character::isLetter)) {
+      throw Refusal.invalid(
+          "\"%s\" is not a host name of letters, digits and hyphens, or an IP address, with a port; such as gw1.example:7053 or [2001:db8::1]:7053"
+              .formatted(text));
+    } else if (!named.matches()) {
       return parse(text);
     }
     int port = Integer.parseInt(named.group("port"));

@@ -1,5 +1,6 @@
 package interisland.serve.http;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.io.Connection;
@@ -13,6 +14,12 @@ import org.eclipse.jetty.server.internal.HttpConnection;
 final class Http1 extends HttpConnectionFactory {
   Http1(HttpConfiguration config) {
     super(config);
+  }
+
+  /** What a client may offer by ALPN. */
+  @Override
+  public List<String> getProtocols() {
+    return List.of(getProtocol(), "http/1.0");
   }
 
   @Override

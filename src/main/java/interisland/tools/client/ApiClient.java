@@ -2,11 +2,11 @@ package interisland.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.codec.CertifiedKeys;
 import interisland.base.codec.Json;
 import interisland.base.health.PlainText;
 import interisland.base.health.Refusal;
 import interisland.serve.http.Stamps;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,7 +20,6 @@ import java.net.URLEncoder;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,8 +132,7 @@ public final class ApiClient {
     try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      InputStream in = new ByteArrayInputStream(certificates.getBytes(UTF_8));
-      for (Certificate one : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+      for (Certificate one : CertifiedKeys.certificates(certificates.getBytes(UTF_8))) {
         store.setCertificateEntry("trusted" + store.size(), one);
       }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes on the wire, against a peer whose every message is spelt out. */
 class TcpConvergenceLayerTest {
@@ -56,15 +57,17 @@ class TcpConvergenceLayerTest {
     }
   }
 
-  @Test
-  void segmentsKeepToThePeersLimitAndAnUnacknowledgedBundleHoldsTheNextBack() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
+  void segmentsKeepToThePeersLimitAndAnUnacknowledgedBundleHoldsTheNextBack(int lastFlags)
+      throws Exception {
     End peer = dialled(IONS_INIT.replace("0000000000010000", "0000000000000040"));
     String bundle = hex(bundle(4, 40));
     rig.send(bundle(4, 40));
     peer.hear(segment(2, 0, "", bundle.substring(0, 128)))
         .hear(segment(1, 0, "", bundle.substring(128)));
     rig.await(Carrier.BEHIND);
-    peer.say(ack(2, 0, 64) + ack(1, 0, bundle.length() / 2));
+    peer.say(ack(2, 0, 64) + ack(lastFlags, 0, bundle.length() / 2));
     rig.await(Carrier.CONNECTED);
   }
 
@@ -318,7 +321,7 @@ class TcpConvergenceLayerTest {
   void aPeerThatIsBusySendingIsNotAtAStandstill() {
     var session =
         new TcpclSession(new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, true);
-    session.outbox.offer(_ -> List.of());
+    session.outbox.offer(1, _ -> List.of());
     eventually(() -> assertThat(session.outbox.standstill()).isGreaterThan(Duration.ofMillis(100)));
 
     long before = System.nanoTime();

@@ -867,6 +867,25 @@ class OutsideTest {
   }
 
   @Test
+  void aReplyWithNeitherRaNorAaCountsUnlessItIsEmpty() {
+    dialer.script =
+        request -> withoutFlags(ScriptedDialer.reply(request, Rcode.NOERROR, List.of()));
+    String ticket = mars.ask("www.earth.");
+    world.scheduler.runFor(100_000);
+    assertThat(mars.isAnswered(ticket)).isFalse();
+
+    dialer.script = request -> withoutFlags(resolve(request));
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(mars.records("www.earth.")).hasSize(1);
+  }
+
+  private static List<Message> withoutFlags(Message reply) {
+    reply.getHeader().unsetFlag(Flags.RA);
+    reply.getHeader().unsetFlag(Flags.AA);
+    return List.of(reply);
+  }
+
+  @Test
   void aFailureOrAReferralIsRetriedAndNeverStored() {
     broken.add("www.earth.");
     String ticket = mars.ask("www.earth.");

@@ -10,6 +10,8 @@ class AddressesTest {
   @Test
   void aMemberMayHaveAHostNameButNoMistypedAddress() {
     assertThat(Addresses.parseMember("gw-1.camp.example:7053").isUnresolved()).isTrue();
+    assertThat(Addresses.parseMember("gw.camp.:7053").getHostString()).isEqualTo("gw.camp.");
+    assertThatThrownBy(() -> Addresses.parseMember("g_w:1")).hasMessageContaining("host name");
     assertThat(Addresses.parseMember("[::1]:7053")).isEqualTo(Addresses.parse("[::1]:7053"));
     for (String text :
         List.of("192.168.1:7053", "gw", "gw:0", "gw:70000", "g_w:1", "gw-:1", "a/b:1")) {
