@@ -1377,6 +1377,9 @@ components:
       type: object
       properties:
         serial: {type: integer}
+        time: {type: [string, "null"], description: "When a client of this island made it. Null for any other change."}
+        by: {type: [string, "null"], description: "That client's key or token."}
+        from: {type: [string, "null"], description: "That client's address."}
         deleted: {type: integer}
         added: {type: integer}
         delete: {type: array, items: {type: string}}

@@ -50,6 +50,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [serials-beyond-the-ceiling](serials-beyond-the-ceiling.md) | ways past a ceiling: a slow clock, overrides, a new origin, a zone that comes back, and half the circle |
 | [load-bases](load-bases.md) | how a file shows which updates it has seen |
 | [moving-the-base](moving-the-base.md) | why a load writes to its file, so that no copy undoes an edit |
+| [keys-for-names](keys-for-names.md) | keys that may change only some names and types, and where a change's author is kept |
 | [lists-of-names](lists-of-names.md) | how `preload` finds the names in counted lists, hosts files and logs |
 | [caveats](caveats.md) | a zone that is known to lack names, and one under `primary-behind` |
 | [primaries-that-decline](primaries-that-decline.md) | learning the serial of a primary that refuses queries or IXFR |

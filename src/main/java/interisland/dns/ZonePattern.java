@@ -3,6 +3,8 @@ package interisland.dns;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A choice of zones: {@code earth.} is that zone, and {@code *.earth.} is every zone below it, at
@@ -44,6 +46,23 @@ public record ZonePattern(Name name) {
 
   public static boolean anyMatches(Collection<ZonePattern> patterns, Name apex) {
     return patterns.stream().anyMatch(pattern -> pattern.matches(apex));
+  }
+
+  public static boolean allCovered(List<ZonePattern> patterns, List<ZonePattern> by) {
+    return patterns.stream().allMatch(each -> each.isCovered(by));
+  }
+
+  /** What both lists choose. Of two patterns, one covers the other, or they share no name. */
+  public static List<ZonePattern> shared(List<ZonePattern> some, List<ZonePattern> others) {
+    return Stream.concat(
+            some.stream().filter(each -> each.isCovered(others)),
+            others.stream().filter(each -> each.isCovered(some)))
+        .distinct()
+        .toList();
+  }
+
+  public boolean isCovered(List<ZonePattern> by) {
+    return by.stream().anyMatch(other -> other.covers(this));
   }
 
   @JsonValue

@@ -6,9 +6,12 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.dns.access.Scope;
 import interisland.external.resolver.OutsideCommand;
 import interisland.node.gateway.Island;
 import interisland.origin.serial.Rewind;
+import interisland.origin.update.Editor;
+import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.replication.feed.model.FeedCommand;
@@ -171,11 +174,23 @@ final class SideZones {
     Zone zone = own(site, apex).orElse(null);
     if (machine != null && zone != null) {
       var change = new Transaction(apex, zone.at(record.owner()), List.of(record));
+      // Its key is for this name alone, and it also tries another.
+      var stray =
+          new Transaction(apex, List.of(), List.of(newAddress(Workload.below("stray", apex))));
+      var key =
+          new Editor("host", "10.0.0.3", new Scope(List.of(new ZonePattern(record.owner())), null));
       referee.expect(
           machine,
-          machine.gateway().updater().apply(List.of(change)),
+          machine
+              .gateway()
+              .updater()
+              .apply(List.of(change, stray), () -> {}, Sender.UNKNOWN.as(key)),
           result -> {
-            if (result.refusal() == null) {
+            referee.require(
+                result.count() < 2,
+                Invariant.KEY_KEEPS_TO_ITS_NAMES,
+                () -> machine + " took " + stray);
+            if (result.count() == 1) {
               saved.run();
             }
           });

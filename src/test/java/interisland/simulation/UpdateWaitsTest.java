@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
+import interisland.origin.update.Editor;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import interisland.zone.file.ZoneFiles;
@@ -86,7 +87,7 @@ class UpdateWaitsTest {
         .updater()
         .update(
             update,
-            new Updater.Arrival(InetAddress.getLoopbackAddress(), connection, 0),
+            new Updater.Arrival(InetAddress.getLoopbackAddress(), connection, 0, Editor.UNKNOWN),
             () -> true,
             () -> {});
   }

@@ -7,20 +7,33 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What the holder of a token or key may do.
  *
  * @param holder the token's or key's name, which is no secret
  */
-public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
+public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones, Scope scope) {
+  public Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
+    this(holder, rights, zones, Scope.ALL);
+  }
+
   public static Grant everything(String holder) {
     return new Grant(holder, EnumSet.allOf(Right.class), List.of(ZonePattern.ALL));
   }
 
   public boolean allows(Right right, Name apex) {
-    return rights.contains(right) && ZonePattern.anyMatches(zones, apex);
+    return has(right) && ZonePattern.anyMatches(zones, apex);
+  }
+
+  /** Most orders could change any record, so a narrower scope allows none. */
+  private boolean has(Right right) {
+    return rights.contains(right) && (right != Right.ADMIN || scope.isAll());
+  }
+
+  /** For the orders that read a zone, or that change it as an update does, within the scope. */
+  public void requireToEdit(Name apex) {
+    new Grant(holder, rights, zones).require(Right.ADMIN, apex);
   }
 
   /** Whether the right covers the zone at a suffix, and every zone below it. */
@@ -31,32 +44,28 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
   }
 
   public boolean allowsEverywhere(Right right) {
-    return rights.contains(right) && zones.contains(ZonePattern.ALL);
+    return has(right) && zones.contains(ZonePattern.ALL);
   }
 
-  /** Whether this grant has each right and each zone of another. */
+  /** Whether this grant has each right, zone, name and type of another. */
   public boolean includes(Grant other) {
-    return rights.containsAll(other.rights) && other.zones.stream().allMatch(this::covers);
+    return rights.containsAll(other.rights)
+        && ZonePattern.allCovered(other.zones, zones)
+        && scope.includes(other.scope);
   }
 
-  /** What both grants allow. Of two patterns, one covers the other, or they share no zone. */
+  /** What both grants allow. */
   Grant sharedWith(Grant other) {
     return new Grant(
         holder,
         rights.stream().filter(other.rights::contains).collect(Collectors.toUnmodifiableSet()),
-        Stream.concat(
-                zones.stream().filter(other::covers), other.zones.stream().filter(this::covers))
-            .distinct()
-            .toList());
+        ZonePattern.shared(zones, other.zones),
+        scope.sharedWith(other.scope));
   }
 
   /** Whether the pattern chooses any zone of this grant. */
   public boolean overlaps(ZonePattern pattern) {
-    return covers(pattern) || zones.stream().anyMatch(pattern::covers);
-  }
-
-  private boolean covers(ZonePattern pattern) {
-    return zones.stream().anyMatch(own -> own.covers(pattern));
+    return pattern.isCovered(zones) || zones.stream().anyMatch(pattern::covers);
   }
 
   /** Throws a refusal unless the right covers this zone. */
@@ -73,8 +82,12 @@ public record Grant(String holder, Set<Right> rights, List<ZonePattern> zones) {
     }
   }
 
-  private Refusal forbidden(Right right, String scope) {
+  private Refusal forbidden(Right right, String where) {
     return new Refusal(
-        Refusal.Reason.FORBIDDEN, "'" + holder + "' lacks the " + right + " right for " + scope);
+        Refusal.Reason.FORBIDDEN,
+        rights.contains(right) && !has(right)
+            ? "'%s' has `names` or `types`, so its only orders are `zone load`, `zone export` and `history`"
+                .formatted(holder)
+            : "'" + holder + "' lacks the " + right + " right for " + where);
   }
 }

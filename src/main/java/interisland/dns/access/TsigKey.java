@@ -63,6 +63,11 @@ public record TsigKey(Name name, Name algorithm, byte[] secret, Grant grant) {
     return new TsigKey(name, algorithm, secret, new Grant(name.toString(), rights, zones));
   }
 
+  public TsigKey within(Scope scope) {
+    return new TsigKey(
+        name, algorithm, secret, new Grant(grant.holder(), grant.rights(), grant.zones(), scope));
+  }
+
   public int macBytes() {
     return Objects.requireNonNull(MAC_BYTES.get(algorithm));
   }

@@ -2,19 +2,38 @@ package interisland.node.admin;
 
 import interisland.dns.Delta;
 import interisland.dns.Rr;
+import interisland.zone.journal.Author;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction as an operator sees it.
  *
  * @param deleted how many records it deletes; {@code delete} lists at most {@link #MAX_RECORDS}
  */
-record ChangeJson(long serial, int deleted, int added, List<String> delete, List<String> add) {
+record ChangeJson(
+    long serial,
+    @Nullable String time,
+    @Nullable String by,
+    @Nullable String from,
+    int deleted,
+    int added,
+    List<String> delete,
+    List<String> add) {
   static final int MAX_RECORDS = 100;
 
-  static ChangeJson of(Delta delta) {
-    return new ChangeJson(Integer.toUnsignedLong(delta.serial()), 0, 0, List.of(), List.of())
+  static ChangeJson of(Delta delta, @Nullable Author author) {
+    return new ChangeJson(
+            Integer.toUnsignedLong(delta.serial()),
+            author == null ? null : Instant.ofEpochSecond(author.second()).toString(),
+            author == null ? null : author.by(),
+            author == null ? null : author.from(),
+            0,
+            0,
+            List.of(),
+            List.of())
         .with(delta);
   }
 
@@ -22,6 +41,9 @@ record ChangeJson(long serial, int deleted, int added, List<String> delete, List
   ChangeJson with(Delta piece) {
     return new ChangeJson(
         serial,
+        time,
+        by,
+        from,
         deleted + piece.deletes().size(),
         added + piece.adds().size(),
         texts(delete, piece.deletes()),

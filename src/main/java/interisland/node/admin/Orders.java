@@ -128,6 +128,14 @@ record Orders(StateContext replica, Views views) {
     return apex;
   }
 
+  /** As {@link #zone}, for an order that a token with only some names or types may give. */
+  static Name zoneToEdit(Call call) {
+    Grant grant = call.grant();
+    Name apex = Name.of(call.required("zone"));
+    grant.requireToEdit(apex);
+    return apex;
+  }
+
   /** The patterns that a call gives, once its caller is known to administer them. */
   static List<ZonePattern> patterns(Call call) {
     Grant grant = call.grant();

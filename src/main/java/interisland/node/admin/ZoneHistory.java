@@ -4,9 +4,12 @@ import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.zone.file.Base;
+import interisland.zone.journal.Author;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -56,6 +59,21 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
       page.stream().limit(to - at).forEach(visitor);
       next += page.size();
     }
+  }
+
+  /** The known authors of the transactions after one sequence, up to another. */
+  Map<Long, Author> authors(long from, long to) {
+    return orders.read(
+        () -> {
+          Map<Long, Author> authors = new HashMap<>();
+          for (long sequence = from + 1; sequence <= to; sequence++) {
+            Author author = ledger.author(apex, sequence);
+            if (author != null && !author.by().isEmpty()) {
+              authors.put(sequence, author);
+            }
+          }
+          return authors;
+        });
   }
 
   /** One piece of a large transaction. */

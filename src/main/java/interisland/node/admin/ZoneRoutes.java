@@ -21,6 +21,8 @@ import interisland.origin.serial.Hold;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.Rewind;
 import interisland.origin.serial.SerialGuard;
+import interisland.origin.update.Editor;
+import interisland.origin.update.Sender;
 import interisland.origin.update.Signatures;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
@@ -39,6 +41,7 @@ import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.Base;
 import interisland.zone.file.ZoneText;
+import interisland.zone.journal.Author;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.io.BufferedWriter;
@@ -250,7 +253,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private void load(Call call) throws IOException {
-    Name apex = Orders.zone(call);
+    Name apex = Orders.zoneToEdit(call);
     boolean force = call.flag("force");
     boolean dryRun = call.flag("dry_run");
     boolean hidden = call.flag("hidden");
@@ -319,7 +322,7 @@ public final class ZoneRoutes implements RouteGroup {
           dryRun
               ? null
               : delta.isEmpty() ? Base.of(held).toString() : baseAfterLoad(apex, shown.serial());
-      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown), next));
+      call.json(200, new Loaded(apex, delta.isPresent(), ChangeJson.of(shown, null), next));
       return;
     }
   }
@@ -349,8 +352,8 @@ public final class ZoneRoutes implements RouteGroup {
     var transaction =
         new Transaction(
             delta.apex(), delta.deletes(), adds, held.head().chain(), baseToKeep(call, base));
-    return Call.await(
-            updater.apply(List.of(transaction), call.permit(), Orders.sender()), Orders.PATIENCE)
+    Sender sender = Orders.sender().as(Editor.of(call.grant(), call.client()));
+    return Call.await(updater.apply(List.of(transaction), call.permit(), sender), Orders.PATIENCE)
         .refusal();
   }
 
@@ -403,7 +406,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private void export(Call call) throws IOException {
-    Zone zone = shownWhole(Orders.zone(call));
+    Zone zone = shownWhole(Orders.zoneToEdit(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
@@ -468,7 +471,7 @@ public final class ZoneRoutes implements RouteGroup {
 
   /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */
   private void history(Call call) throws IOException {
-    Name apex = Orders.zone(call);
+    Name apex = Orders.zoneToEdit(call);
     long limit = call.parameter("limit").isPresent() ? call.count("limit") : DEFAULT_HISTORY;
     if (limit > MAX_HISTORY) {
       throw new Refusal(
@@ -496,7 +499,9 @@ public final class ZoneRoutes implements RouteGroup {
                                 + " is not in the history kept here"));
     long to = Math.min(head, from + limit);
     List<ChangeJson> changes = new ArrayList<>();
-    history.walk(from, to, step -> changes.add(change(history, step)));
+    Map<Long, Author> authors = history.authors(from, to);
+    history.walk(
+        from, to, step -> changes.add(change(history, step, authors.get(step.sequence()))));
     call.json(
         200,
         new History(
@@ -506,8 +511,8 @@ public final class ZoneRoutes implements RouteGroup {
             changes));
   }
 
-  private static ChangeJson change(ZoneHistory history, Step step) {
-    ChangeJson change = ChangeJson.of(step.delta());
+  private static ChangeJson change(ZoneHistory history, Step step, @Nullable Author author) {
+    ChangeJson change = ChangeJson.of(step.delta(), author);
     for (int index = 0; index < step.pieces(); index++) {
       change = change.with(history.piece(step, index).delta());
     }

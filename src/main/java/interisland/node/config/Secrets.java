@@ -5,10 +5,12 @@ import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
+import interisland.dns.access.Scope;
 import interisland.dns.access.Token;
 import interisland.dns.access.TsigKey;
 import interisland.federation.trust.Curves;
 import interisland.federation.trust.PartyKey;
+import interisland.zone.ZoneRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.xbill.DNS.Type;
 
 /**
  * A party's secrets file. Every node of an island has the same one.
@@ -82,14 +85,34 @@ public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
   }
 
   private static Token token(String holder, Section section) {
-    Grant grant = new Grant(holder, rights(section), zones(section));
+    Grant grant = new Grant(holder, rights(section), zones(section), scope(section));
     return section.key("secret").parsed(secret -> new Token(secret, grant));
   }
 
   private static TsigKey tsigKey(Section section) {
     Set<Right> rights = rights(section);
     List<ZonePattern> zones = zones(section);
-    return section.key("key").parsed(text -> TsigKey.parse(text, rights, zones));
+    return section
+        .key("key")
+        .parsed(text -> TsigKey.parse(text, rights, zones))
+        .within(scope(section));
+  }
+
+  private static Scope scope(Section section) {
+    return new Scope(
+        patterns(section, "names"),
+        section
+            .optional("types")
+            .map(types -> Set.copyOf(types.list(item -> item.parsed(Secrets::type))))
+            .orElse(null));
+  }
+
+  private static int type(String text) {
+    int type = Type.value(text);
+    if (type < 0 || ZoneRules.isMeta(type)) {
+      throw Refusal.invalid("is not a type of record, such as TXT; leave `types` out to allow all");
+    }
+    return type;
   }
 
   private static Set<Right> rights(Section section) {
@@ -99,8 +122,12 @@ public record Secrets(List<PartyKey> partyKeys, Optional<Island> island) {
   }
 
   static List<ZonePattern> zones(Section section) {
+    return patterns(section, "zones");
+  }
+
+  private static List<ZonePattern> patterns(Section section, String key) {
     return section
-        .optional("zones")
+        .optional(key)
         .map(zones -> zones.list(item -> item.parsed(ZonePattern::of)))
         .orElse(List.of(ZonePattern.ALL));
   }

@@ -6,10 +6,12 @@ import interisland.base.time.Loop;
 import interisland.dns.Messages;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
+import interisland.dns.access.Grant;
 import interisland.dns.access.Notifications;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
+import interisland.origin.update.Editor;
 import interisland.origin.update.LastChanges;
 import interisland.origin.update.Updater;
 import java.io.IOException;
@@ -225,7 +227,7 @@ public final class KeyedExchange implements SignedRequests {
       request.require(Right.TRANSFER);
       return transfers.serve(request);
     }
-    request.require(Right.UPDATE);
+    Grant grant = request.grantFor(Right.UPDATE);
     Replies replies = request.replies();
     TSIGRecord signature = request.message().getTSIG();
     UpdateConnection connection =
@@ -235,24 +237,33 @@ public final class KeyedExchange implements SignedRequests {
     long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
     boolean heldUp =
         connection != null && connection.wasHeldUp(lagMs, replies.silenceEndedAt(), loop.nanos());
+    Editor editor = Editor.of(grant, replies.client());
     Updater.Arrival arrival =
         connection == null
-            ? new Updater.Arrival(replies.client(), Updater.NO_CONNECTION, Math.max(0, lagMs))
+            ? new Updater.Arrival(
+                replies.client(), Updater.NO_CONNECTION, Math.max(0, lagMs), editor)
             : new Updater.Arrival(
                 replies.client(),
                 connection.number,
-                connection.greatestAgeMs(lagMs, replies.openedAt(), loop.nanos()));
+                connection.greatestAgeMs(lagMs, replies.openedAt(), loop.nanos()),
+                editor);
     return updater
         .update(
             request.message(),
             arrival,
             () -> !heldUp && isInTime(signature),
-            () -> request.require(Right.UPDATE))
+            () -> requireStillAllowed(request, grant))
         .handleAsync(
             (rcode, failure) ->
                 failure == null ? request.reply(rcode) : updateFailed(request, failure),
             loop)
         .thenCompose(sent -> sent);
+  }
+
+  private static void requireStillAllowed(KeyedRequest request, Grant judgedBy) {
+    if (!request.grantFor(Right.UPDATE).scope().includes(judgedBy.scope())) {
+      throw new Refusal(Refusal.Reason.FORBIDDEN, "the key lost names or types meanwhile");
+    }
   }
 
   /** After a pause, only a signature of this very moment shows that its client still waits. */

@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import java.net.InetAddress;
@@ -60,13 +61,21 @@ record KeyedRequest(
     if (right == Right.TRANSFER && isOpenTransfer()) {
       return;
     }
-    Optional.ofNullable(signer)
-        .flatMap(Signer::grant)
-        .orElseThrow(
-            () ->
-                new Refusal(
-                    Refusal.Reason.FORBIDDEN, "this needs a TSIG key with the " + right + " right"))
-        .require(right, apex());
+    var _ = grantFor(right);
+  }
+
+  /** The key's present grant, if it has that right to the zone. */
+  Grant grantFor(Right right) {
+    Grant grant =
+        Optional.ofNullable(signer)
+            .flatMap(Signer::grant)
+            .orElseThrow(
+                () ->
+                    new Refusal(
+                        Refusal.Reason.FORBIDDEN,
+                        "this needs a TSIG key with the " + right + " right"));
+    grant.require(right, apex());
+    return grant;
   }
 
   /** Signs and sends a reply. One that is then too large gives way to an empty one with TC set. */

@@ -55,9 +55,10 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
         items(message.getSection(Section.UPDATE)));
   }
 
-  /** As {@link Transaction#admitted}. */
-  DynamicUpdate admitted() {
+  /** As {@link Transaction#admitted}. It also refuses an edit that the editor may not make. */
+  DynamicUpdate admitted(Editor editor) {
     for (Item item : updates) {
+      editor.require(item.record().owner(), item.record().type());
       if (item.dclass() == DClass.IN && prescan(item) == Rcode.NOERROR) {
         Admission.check(zone, item.record());
       }
@@ -109,6 +110,11 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
   int applyTo(OpenZone open) {
     int rcode = check(open.draft);
     if (rcode == Rcode.NOERROR) {
+      for (Item item : updates) {
+        if (item.record().type() == Type.ANY) {
+          open.requireEveryType(item.record().owner());
+        }
+      }
       Change change = over(open.draft);
       open.update(change, change::apply);
     }

@@ -2,6 +2,7 @@ package interisland.origin.update;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteWriter;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
@@ -30,6 +31,7 @@ final class LargeUpload {
   private final StateContext replica;
   private final Name zone;
   private final Supplier<Lease> permit;
+  private final byte[] editor;
 
   private final CompletableFuture<Object> result = new CompletableFuture<>();
 
@@ -40,7 +42,12 @@ final class LargeUpload {
 
   /** Cuts the transaction up, on the caller's thread, or refuses it. See {@link Pieces#cut}. */
   LargeUpload(
-      StateContext replica, Transaction whole, @Nullable Zone recent, Supplier<Lease> permit) {
+      StateContext replica,
+      Transaction whole,
+      @Nullable Zone recent,
+      Editor editor,
+      Supplier<Lease> permit) {
+    this.editor = editor.write(new ByteWriter()).toBytes();
     this.replica = replica;
     this.permit = permit;
     zone = whole.zone();
@@ -72,9 +79,10 @@ final class LargeUpload {
   }
 
   private void send(long id, int index) {
+    boolean last = index == parts.size() - 1;
     propose(
         lease ->
-            new UpdateCommand.Part(id, index, index == parts.size() - 1, parts.get(index), lease),
+            new UpdateCommand.Part(id, index, last, parts.get(index), lease, last ? editor : null),
         outcome -> {
           if (outcome.getFirst() instanceof Integer next) {
             send(id, next);

@@ -8,6 +8,7 @@ import interisland.origin.serial.SerialLimit;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Provenance;
 import interisland.zone.journal.Draft;
+import org.xbill.DNS.Type;
 
 /** An own zone's draft during one command, with the rules that each of its changes must keep. */
 final class OpenZone {
@@ -17,6 +18,7 @@ final class OpenZone {
   private final LastUpdates lastUpdates;
   private final boolean refusesUpdates;
   private final boolean hasSecondary;
+  private Editor editor = Editor.UNKNOWN;
 
   OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary) {
     this.hasSecondary = hasSecondary;
@@ -25,6 +27,24 @@ final class OpenZone {
     this.lastUpdates = lastUpdates;
     apex = draft.soa().owner();
     refusesUpdates = lastUpdates.refusesUpdates(apex);
+  }
+
+  /** The changes that follow are this editor's. */
+  OpenZone forEditor(Editor next, long now) {
+    if (!next.equals(editor)) {
+      editor = next;
+      draft.setAuthor(next.at(now));
+    }
+    return this;
+  }
+
+  /** Refuses to delete all of a name's sets, unless the editor may change each. */
+  void requireEveryType(Name owner) {
+    if (!editor.scope().isAll()) {
+      draft.at(owner).stream()
+          .filter(record -> record.type() != Type.NS || !owner.equals(apex))
+          .forEach(record -> editor.require(owner, record.type()));
+    }
   }
 
   /** Runs {@code apply}, which adds a client's update to the draft, or refuses the update. */

@@ -13,9 +13,17 @@ import java.util.function.Supplier;
  * @param host a hash of its address
  * @param heard any thread may ask, each time that a command is about to be proposed
  */
-public record Sender(long id, long host, Supplier<Heard> heard) {
+public record Sender(long id, long host, Supplier<Heard> heard, Editor editor) {
   /** One that is never taken to have given up. */
   public static final Sender UNKNOWN = new Sender(0, 0, () -> Heard.ALWAYS);
+
+  public Sender(long id, long host, Supplier<Heard> heard) {
+    this(id, host, heard, Editor.UNKNOWN);
+  }
+
+  public Sender as(Editor known) {
+    return new Sender(id, host, heard, known);
+  }
 
   /**
    * When a client was last known to wait. Both kinds of time are kept, since the elapsed time of a

@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import interisland.base.codec.ByteReader;
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -130,6 +131,9 @@ final class Staging {
       Change change = transaction.over(draft);
       if (part.last()) {
         lastChanges.requireInTime(part.lease(), List.of(old.zone()));
+        if (part.editor() != null) {
+          draft.setAuthor(Editor.read(new ByteReader(part.editor())).at(replica.time()));
+        }
         opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));
         ledger.commit(draft);
         lastChanges.updatedAll(part.lease(), old.zone());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the log carries for updates. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -12,12 +13,14 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
    * Independent requests, with a result for each. Each starts with its {@link Lease}. One that goes
    * on with {@link #TRANSACTIONS} holds {@link Transaction}s to its end and gives {@link Applied};
    * one with {@link #DYNAMIC} holds a {@link DynamicUpdate} and gives its rcode. {@link #SIGNED} is
-   * the same with a {@link Receipts.Stub} and a {@link SigningOrder.Signing} first.
+   * the same with a {@link Receipts.Stub} and a {@link SigningOrder.Signing} first. Before any of
+   * these may stand {@link #FROM} and an {@link Editor}.
    */
   record Requests(List<byte[]> requests) implements UpdateCommand {
     static final int TRANSACTIONS = 1;
     static final int DYNAMIC = 2;
     static final int SIGNED = 3;
+    static final int FROM = 9;
   }
 
   /** Begins a large transaction. Gives its ID, or nothing while another is under way. */
@@ -26,11 +29,13 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
   /**
    * A {@link Transaction} with some of its names, or the last part, which commits it. Gives the
    * index of the part that is wanted next, or {@link Applied} once it is committed or refused.
+   *
+   * @param editor the last part's {@link Editor}
    */
-  record Part(long id, int index, boolean last, byte[] bytes, Lease lease)
+  record Part(long id, int index, boolean last, byte[] bytes, Lease lease, byte @Nullable [] editor)
       implements UpdateCommand {
     Part(long id, int index, boolean last, byte[] bytes) {
-      this(id, index, last, bytes, Lease.NONE);
+      this(id, index, last, bytes, Lease.NONE, null);
     }
   }
 

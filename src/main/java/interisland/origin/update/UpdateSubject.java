@@ -141,11 +141,14 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
     for (byte[] request : requests) {
       ByteReader in = new ByteReader(request);
       Lease lease = Lease.read(in);
+      int first = in.u8();
+      Editor editor = first == Requests.FROM ? Editor.read(in) : Editor.UNKNOWN;
+      Function<Name, OpenZone> its = apex -> zones.apply(apex).forEditor(editor, replica.time());
       results.add(
-          switch (in.u8()) {
-            case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), zones);
-            case Requests.SIGNED -> signed(in, lease, zones);
-            default -> transactions(in, lease, zones);
+          switch (first == Requests.FROM ? in.u8() : first) {
+            case Requests.DYNAMIC -> dynamic(DynamicUpdate.read(in), its);
+            case Requests.SIGNED -> signed(in, lease, its);
+            default -> transactions(in, lease, its);
           });
     }
     opened.values().forEach(zone -> ledger.commit(zone.draft));

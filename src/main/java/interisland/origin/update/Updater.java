@@ -30,8 +30,8 @@ import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 
 /**
- * Where updates enter a node. Any thread may call, having checked the client's rights. A future
- * ends only once its changes are durable on a majority and every later lookup shows them.
+ * Where updates enter a node. Any thread may call, having checked the client's right to the zone. A
+ * future ends only once its changes are durable on a majority and every later lookup shows them.
  */
 public final class Updater {
   public static final long NO_CONNECTION = 0;
@@ -64,7 +64,7 @@ public final class Updater {
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
    * @param ageMs how long ago it may have been sent
    */
-  public record Arrival(InetAddress client, long connection, long ageMs) {}
+  public record Arrival(InetAddress client, long connection, long ageMs, Editor editor) {}
 
   /** Starts one request, which gives an {@link Applied}. */
   private interface Request extends Supplier<CompletableFuture<Object>> {}
@@ -102,7 +102,7 @@ public final class Updater {
       List<Transaction> transactions, Runnable right, Sender sender) {
     Supplier<Lease> permit = permit(right, sender);
     Deque<Request> requests = new ArrayDeque<>();
-    ByteWriter batch = new ByteWriter().u8(Requests.TRANSACTIONS);
+    ByteWriter batch = new ByteWriter();
     Set<Name> zones = new HashSet<>();
     Weigher weigher = new Weigher();
     long weight = 0;
@@ -116,6 +116,7 @@ public final class Updater {
       try {
         transaction = given.admitted();
         recent = recent(transaction.zone());
+        sender.editor().require(transaction, recent);
         large = transaction.bytes() > Pieces.BYTES;
         own = large ? 0 : weigher.weigh(recent, transaction.deletes(), transaction.adds());
         if (large) {
@@ -138,8 +139,11 @@ public final class Updater {
             () -> headroom.makeFor(jump.apex(), jump.serial()).thenApply(_ -> Applied.NONE));
       }
       if (large) {
-        requests.add(large(transaction, permit));
+        requests.add(large(transaction, sender.editor(), permit));
       } else {
+        if (batch.size() == 0) {
+          sender.editor().write(batch.u8(Requests.FROM)).u8(Requests.TRANSACTIONS);
+        }
         int before = batch.size();
         transaction.write(batch);
         weight += own - transaction.bytes() + batch.size() - before;
@@ -174,7 +178,6 @@ public final class Updater {
       Set<Name> touched = Set.copyOf(zones);
       requests.add(() -> queue.submit(request, weight, touched, NO_CONNECTION, READY, permit));
       batch.clear();
-      batch.u8(Requests.TRANSACTIONS);
       zones.clear();
     }
   }
@@ -193,11 +196,12 @@ public final class Updater {
     }
   }
 
-  private Request large(Transaction transaction, Supplier<Lease> permit) {
+  private Request large(Transaction transaction, Editor editor, Supplier<Lease> permit) {
     try {
       requireRoom(
           (long) transaction.deletes().size() + transaction.adds().size(), transaction.bytes());
-      return new LargeUpload(replica, transaction, recent(transaction.zone()), permit)::start;
+      return new LargeUpload(replica, transaction, recent(transaction.zone()), editor, permit)
+          ::start;
     } catch (Refusal refusal) {
       return () -> CompletableFuture.failedFuture(refusal);
     }
@@ -229,7 +233,7 @@ public final class Updater {
     }
     DynamicUpdate update;
     try {
-      update = DynamicUpdate.of(message).admitted();
+      update = DynamicUpdate.of(message).admitted(arrival.editor());
     } catch (Refusal refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -237,7 +241,7 @@ public final class Updater {
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = arrival.editor().write(new ByteWriter().u8(Requests.FROM));
     if (message.getTSIG() != null) {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.

@@ -6,6 +6,7 @@ import interisland.dns.Name;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.origin.update.Applied;
+import interisland.origin.update.Editor;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import java.io.IOException;
@@ -157,10 +158,10 @@ public final class UpdateRoutes implements RouteGroup {
         // Lines may have waited here since before their token was revoked, or their client left.
         faultLine = batchLines.getFirst();
         readPastPauses();
-        var _ = call.grant();
+        Editor editor = Editor.of(call.grant(), call.client());
         call.requireClient();
         delays.requireNotOvertaken(batch.stream().map(Transaction::zone).distinct().toList());
-        saving = updater.apply(batch, call.permit(), delays.sender());
+        saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
         savingLines = batchLines;
         savingHeld = batchHeld;
         batchHeld = 0;

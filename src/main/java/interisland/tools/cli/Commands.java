@@ -79,8 +79,6 @@ final class Commands {
   static int run(String... arguments) {
     // Loading these takes as long as reading the command line, so they go side by side.
     Thread.ofPlatform().daemon().start(ApiClient::load);
-    // A port has one certificate. Java would fail a handshake whose server name it dislikes.
-    System.setProperty("jdk.tls.server.disableExtensions", "server_name");
     System.setProperty("picocli.disable.closures", "true");
     System.setProperty("picocli.converters.excludes", "java.sql.*");
     return commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);

@@ -34,6 +34,8 @@ public final class Main {
     // Text reaches clients and the replicated state, so neither our digits and letter case nor a
     // library's may follow the machine's locale.
     Locale.setDefault(Locale.ROOT);
+    // A port has one certificate. Java would fail a handshake whose server name it dislikes.
+    System.setProperty("jdk.tls.server.disableExtensions", "server_name");
     System.setErr(PlainText.lineByLine(System.err));
     StandardOutput out = new StandardOutput();
     System.setOut(new PrintStream(out, true, System.out.charset()));

@@ -507,6 +507,14 @@ final class ZoneCommands {
         new StringBuilder(
             "serial %s: %s deleted, %s added"
                 .formatted(change.path("serial"), change.path("deleted"), change.path("added")));
+    if (change.hasNonNull("by")) {
+      text.append(
+          ", at %s by %s from %s"
+              .formatted(
+                  change.path("time").asString(),
+                  change.path("by").asString(),
+                  change.path("from").asString()));
+    }
     change.path("delete").forEach(record -> text.append("\n  - ").append(record.asString()));
     change.path("add").forEach(record -> text.append("\n  + ").append(record.asString()));
     int hidden =

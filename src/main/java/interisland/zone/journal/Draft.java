@@ -58,6 +58,9 @@ public interface Draft {
   /** As {@link #applyEncoded}, for one piece. */
   void applyEncodedPiece(ScriptReader piece);
 
+  /** Names the author of the transactions that follow. */
+  void setAuthor(Author author);
+
   /** See {@link Ledger#nameRoom}. */
   NameRoom room();
 }

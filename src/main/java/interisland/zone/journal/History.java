@@ -76,6 +76,7 @@ final class History {
       boolean regular,
       int pieces,
       long bytes,
+      byte[] authors,
       byte[] steps) {}
 
   record Piece(long sequence, int index, byte[] stored) {}
@@ -199,6 +200,7 @@ final class History {
               block.serialAfter(),
               block.soaBefore(),
               block.pieces(),
+              block.authors(),
               small ? block.steps() : new byte[0]);
       store.put(key(HEADERS, apex, block.last()), header.shifted(-extent.shift).encode());
       changed |= extent.bytes == 0 || (extent.regular && !block.regular());
@@ -208,6 +210,13 @@ final class History {
     if (changed) {
       save(apex, extent);
     }
+  }
+
+  @Nullable Author author(Name apex, long sequence) {
+    Header header = following(apex, sequence - 1);
+    return header == null
+        ? null
+        : Author.ofStep(header.authors(), sequence - header.before().sequence());
   }
 
   int staged(Name apex) {

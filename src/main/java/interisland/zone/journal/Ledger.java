@@ -184,6 +184,9 @@ public interface Ledger {
    */
   @Nullable Step piece(Name apex, long sequence, int index);
 
+  /** Who made the transaction that led to a sequence, if that was a client of this island. */
+  @Nullable Author author(Name apex, long sequence);
+
   /** The head that the zone had at a sequence from {@link #oldestSequence} on. */
   Head headAt(Name apex, long sequence);
 

@@ -28,8 +28,11 @@ final class Steps {
   private final List<History.Block> blocks = new ArrayList<>();
   private final List<History.Piece> pieces = new ArrayList<>();
   private Rr soa;
+  private @Nullable Author author;
 
   // The open block.
+  private final ByteWriter authors = new ByteWriter();
+  private @Nullable Author listed;
   private @Nullable Open block;
   private long blockBytes;
   private boolean regular = true;
@@ -52,6 +55,10 @@ final class Steps {
 
   Head head() {
     return run.head(soa);
+  }
+
+  void setAuthor(Author next) {
+    author = next;
   }
 
   int openPieces() {
@@ -104,6 +111,10 @@ final class Steps {
       return;
     }
     block.steps().sized(step.array(), 0, step.size());
+    if (author != null && !author.equals(listed)) {
+      author.write(authors, run.sequence() - block.before().sequence());
+      listed = author;
+    }
     long surcharge = (bench.heldBytes() - heldBefore) / HELD_BYTES_A_BYTE;
     if (surcharge > (long) LEAST_SURCHARGE * step.size()) {
       surcharges.put(run.sequence(), surcharge);
@@ -143,7 +154,10 @@ final class Steps {
               regular,
               openPieces,
               blockBytes,
+              authors.toBytes(),
               block.steps().toBytes()));
+      authors.clear();
+      listed = null;
       bench.returnBlock(block.steps());
       block = null;
       blockBytes = 0;

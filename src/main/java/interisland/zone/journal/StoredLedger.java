@@ -227,6 +227,11 @@ public final class StoredLedger implements Ledger {
   }
 
   @Override
+  public @Nullable Author author(Name apex, long sequence) {
+    return history.author(apex, sequence);
+  }
+
+  @Override
   public long oldestSequence(Name apex) {
     return history.oldest(apex);
   }

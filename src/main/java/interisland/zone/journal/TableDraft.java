@@ -44,6 +44,11 @@ final class TableDraft implements Draft, Held {
   }
 
   @Override
+  public void setAuthor(Author author) {
+    steps.setAuthor(author);
+  }
+
+  @Override
   public Rr soa() {
     return steps.soa();
   }

@@ -11,6 +11,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.transfer.ExchangeRig.Client;
+import interisland.origin.update.Editor;
 import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.UpdateSubject;
@@ -178,7 +179,7 @@ class ResentUpdateTest {
     var paused =
         rig.updater.update(
             new Message(first),
-            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
             () -> {
               rig.now = Duration.ofMinutes(16).toMillis();
               unsignedUpdate();
@@ -189,7 +190,7 @@ class ResentUpdateTest {
     var expired =
         rig.updater.update(
             new Message(first),
-            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
             () -> false,
             () -> {});
     assertThatThrownBy(() -> rig.replica.await(expired)).hasMessageContaining("too long");
@@ -396,7 +397,7 @@ class ResentUpdateTest {
     rig.replica.await(
         rig.updater.update(
             new Update(ExchangeRig.EARTH.toDnsjava()),
-            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+            new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
             () -> true,
             () -> {}));
   }

@@ -74,7 +74,8 @@ class LastChangesTest {
     update(DELETE, lease());
     long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
 
-    Object result = propose(new UpdateCommand.Part(id, 0, true, ADD.toPart(null), late)).getFirst();
+    Object result =
+        propose(new UpdateCommand.Part(id, 0, true, ADD.toPart(null), late, null)).getFirst();
     assertThat(((Applied) result).refusal()).matches(LastChanges::wasOvertaken);
     assertThat(hasName()).isFalse();
   }

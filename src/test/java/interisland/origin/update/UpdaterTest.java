@@ -11,6 +11,8 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.dns.access.Scope;
 import interisland.zone.Claim;
 import interisland.zone.NameRoom;
 import interisland.zone.Zone;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -73,6 +76,33 @@ class UpdaterTest {
     assertThat(at("www.earth.")).containsExactly(WWW, SECOND);
     apply(add("www.earth. 5 A 10.0.0.3", "www.earth. 7 A 10.0.0.1"));
     assertThat(at("www.earth.")).hasSize(3).allMatch(text -> text.contains(" 7 IN "));
+  }
+
+  @Test
+  void eachTransactionKeepsItsAuthorAndOneForbiddenEditRefusesAllOfIt() {
+    var names = List.of(ZonePattern.of("*.earth."));
+    Sender pump =
+        Sender.UNKNOWN.as(new Editor("pump", "10.0.0.7", new Scope(names, Set.of(Type.A))));
+    Sender ops = Sender.UNKNOWN.as(new Editor("ops", "::1", Scope.ALL));
+    String[] many =
+        IntStream.range(0, LARGE)
+            .mapToObj("h%d.earth. 60 A 10.0.0.1"::formatted)
+            .toArray(String[]::new);
+    var first = updater.apply(List.of(add(SECOND), add("a.earth. 60 A 10.0.0.1")), () -> {}, pump);
+    var _ = updater.apply(List.of(add("b.earth. 60 TXT b")), () -> {}, ops);
+    scheduler.runFor(1000);
+    var large =
+        updater.apply(
+            List.of(add(many), add("c.earth. 60 A 10.0.0.1", "c.earth. 60 TXT c")), () -> {}, pump);
+    scheduler.runFor(1000);
+
+    assertThat(first.join().count()).isEqualTo(2);
+    assertThat(large.join().refusal()).hasMessageContaining("may not change c.earth. TXT");
+    assertThat(at("c.earth.")).isEmpty();
+    long start = ledger.oldestSequence(EARTH);
+    assertThat(IntStream.rangeClosed(1, 4).mapToObj(step -> ledger.author(EARTH, start + step)))
+        .extracting("by")
+        .containsExactly("pump", "pump", "ops", "pump");
   }
 
   @Test
@@ -357,7 +387,7 @@ class UpdaterTest {
                 replica.await(
                     updater.update(
                         new Update(name("mars.")),
-                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
                         () -> true,
                         () -> {})))
         .hasMessageContaining("there is no zone mars.")
@@ -367,7 +397,7 @@ class UpdaterTest {
                 replica.await(
                     updater.update(
                         new Update(name("luna.")),
-                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+                        new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
                         () -> true,
                         () -> {})))
         .hasMessageContaining("belongs to the island luna")
@@ -376,7 +406,7 @@ class UpdaterTest {
             replica.await(
                 updater.update(
                     new Message(),
-                    new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+                    new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
                     () -> true,
                     () -> {})))
         .isEqualTo(Rcode.FORMERR);
@@ -414,7 +444,10 @@ class UpdaterTest {
       update.add(record("h" + i + ".earth. 1 A 1.1.1.1"));
       results.add(
           updater.update(
-              update, new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0), () -> true, () -> {}));
+              update,
+              new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
+              () -> true,
+              () -> {}));
     }
     assertThat(results).allMatch(result -> replica.await(result) == Rcode.NOERROR);
     assertThat(Serials.of(zone().soa())).isEqualTo(1001);
@@ -435,7 +468,7 @@ class UpdaterTest {
       return replica.await(
           updater.update(
               new Message(update.toWire()),
-              new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0),
+              new Updater.Arrival(CLIENT, Updater.NO_CONNECTION, 0, Editor.UNKNOWN),
               () -> true,
               () -> {}));
     } catch (IOException e) {
@@ -478,13 +511,13 @@ class UpdaterTest {
     var first =
         updater.update(
             adding("earth.", "host.earth. 1 A 1.1.1.1"),
-            new Updater.Arrival(CLIENT, 7, 0),
+            new Updater.Arrival(CLIENT, 7, 0, Editor.UNKNOWN),
             () -> true,
             () -> {});
     var second =
         updater.update(
             adding("wrap.", "alias.wrap. 1 CNAME host.earth."),
-            new Updater.Arrival(CLIENT, 7, 0),
+            new Updater.Arrival(CLIENT, 7, 0, Editor.UNKNOWN),
             () -> true,
             () -> {});
     Transaction other =
@@ -493,7 +526,7 @@ class UpdaterTest {
     replica.await(
         updater.update(
             adding("wrap.", "a.wrap. 1 TXT x"),
-            new Updater.Arrival(CLIENT, 8, 0),
+            new Updater.Arrival(CLIENT, 8, 0, Editor.UNKNOWN),
             () -> true,
             () -> {}));
     assertThat(apply(other).count()).isOne();
