@@ -347,6 +347,16 @@ class ResentUpdateTest {
     assertThat(send(moveAt(skewS, 3), new Client())).as("on a new connection").isZero();
   }
 
+  /** As a DHCP server on the gateway's machine does, after an operator has deleted its record. */
+  @Test
+  void aTimelyDatagramFollowsItsHostsChangeByHttp() throws IOException {
+    assertThat(send(moveAt(0, 1), udp())).isZero();
+    deleteByHttp(CLIENT);
+    pass(60);
+
+    assertThat(send(moveAt(0, 2), udp())).isZero();
+  }
+
   private void pass(int seconds) {
     rig.scheduler.runFor(seconds * 1000L);
     rig.now += seconds * 1000L;

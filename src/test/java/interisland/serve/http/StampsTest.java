@@ -1,5 +1,8 @@
 package interisland.serve.http;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,6 +133,20 @@ class StampsTest {
         };
 
     assertThat(client.post(UpdateRoutes.PATH, slow).body().path("applied").asInt()).isEqualTo(8);
+  }
+
+  @Test
+  void clientsThatChangeOneNameAtOnceAllSucceed() {
+    List<CompletableFuture<Void>> clients =
+        Stream.generate(
+                () ->
+                    CompletableFuture.runAsync(
+                        () -> IntStream.range(0, 25).forEach(i -> update(i % 2 == 0 ? ADD : DELETE)),
+                        Thread::startVirtualThread))
+            .limit(8)
+            .toList();
+
+    assertThat(clients.stream().filter(each -> each.handle((_, e) -> e != null).join()).count()).isZero();
   }
 
   @Test
