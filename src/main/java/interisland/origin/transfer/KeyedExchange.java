@@ -241,10 +241,7 @@ public final class KeyedExchange implements SignedRequests {
     Updater.Arrival arrival =
         connection == null
             ? new Updater.Arrival(
-                replies.client(),
-                Updater.NO_CONNECTION,
-                lagMs + signature.getFudge().toMillis(),
-                editor)
+                replies.client(), Updater.NO_CONNECTION, Math.max(0, lagMs), editor)
             : new Updater.Arrival(
                 replies.client(),
                 connection.number,
@@ -289,11 +286,6 @@ public final class KeyedExchange implements SignedRequests {
       if (LastChanges.wasOvertaken(refusal)) {
         // Only a new connection can show that the client is still there.
         request.replies().takeNoMore();
-        if (!request.replies().overTcp()) {
-          Message truncated = request.newReply(Rcode.SERVFAIL, List.of());
-          truncated.getHeader().setFlag(Flags.TC);
-          return request.send(truncated.toWire());
-        }
       }
     }
     return request.fail(failure);

@@ -120,9 +120,6 @@ final class Receipts {
   }
 
   private Object keep(Stub stub, Object result) {
-    if (result instanceof Refusal refusal && LastChanges.wasOvertaken(refusal)) {
-      return result; // the same bytes may come again by TCP
-    }
     ByteWriter receipt = new ByteWriter().raw(new byte[UNUSED_BYTES]);
     if (!result.equals(Rcode.NOERROR)) {
       receipt.raw(Cbor.encode(Outcome.of(result)));

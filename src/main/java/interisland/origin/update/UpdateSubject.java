@@ -20,11 +20,9 @@ import interisland.zone.Zones;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -162,7 +160,6 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private Applied transactions(ByteReader in, Lease lease, Function<Name, OpenZone> zones) {
     Map<Name, Integer> serials = new LinkedHashMap<>();
     boolean few = in.remaining() <= FEW_BYTES;
-    Set<Name> own = new HashSet<>();
     int count = 0;
     try {
       for (; in.remaining() > 0; count++) {
@@ -171,14 +168,6 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         boolean first = !serials.containsKey(transaction.zone());
         if (first) {
           lastChanges.requireInTime(lease, List.of(transaction.zone()));
-        }
-        // Whatever was changed since the client was last heard may have followed its death.
-        var sinceHeard =
-            new Lease(
-                lease.sender(), 0, lease.at(), lease.position(), Long.MIN_VALUE, Long.MIN_VALUE);
-        List<Name> names = transaction.names().stream().filter(own::add).toList();
-        if (few && lastChanges.isOvertaken(sinceHeard, transaction.zone(), names, true)) {
-          throw LastChanges.overtaken();
         }
         Change change = transaction.over(zone.draft);
         zone.take(transaction, change, change::apply);

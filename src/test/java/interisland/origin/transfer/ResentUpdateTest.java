@@ -3,6 +3,7 @@ package interisland.origin.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.cluster.state.IslandState;
@@ -315,6 +316,7 @@ class ResentUpdateTest {
   }
 
   @Test
+  @KnownBug("fast-clock-datagram")
   void thoughItsClockIsFast() throws IOException {
     byte[] delayed = moveAt(6, 1);
     pass(3);

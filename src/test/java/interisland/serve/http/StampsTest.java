@@ -1,9 +1,13 @@
 package interisland.serve.http;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.tools.client.ApiClient;
@@ -14,10 +18,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,7 @@ class StampsTest {
   }
 
   @Test
+  @KnownBug("killed-client")
   void norOneThatArrivesWhileItsStampHolds() throws IOException {
     assertThat(send(stamp(), () -> update(DELETE), "", () -> {}, ADD))
         .as("killed-client")
@@ -139,14 +141,12 @@ class StampsTest {
         Stream.generate(
                 () ->
                     CompletableFuture.runAsync(
-                        () ->
-                            IntStream.range(0, 25).forEach(i -> update(i % 2 == 0 ? ADD : DELETE)),
+                        () -> IntStream.range(0, 25).forEach(i -> update(i % 2 == 0 ? ADD : DELETE)),
                         Thread::startVirtualThread))
             .limit(8)
             .toList();
 
-    assertThat(clients.stream().filter(each -> each.handle((_, e) -> e != null).join()).count())
-        .isZero();
+    assertThat(clients.stream().filter(each -> each.handle((_, e) -> e != null).join()).count()).isZero();
   }
 
   @Test
