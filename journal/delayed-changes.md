@@ -82,4 +82,11 @@ An order's first command travels inside another, which makes the check. A stale 
 
 Two cases are left, each with a test that is expected to fail. A client that dies cannot wait out its lease. A fast clock's late datagram has the bytes of a right clock's new one.
 
+A stricter rule was built for each, and taken out again by the commit "Go back to leases for late changes". Each made its test pass.
+
+| commit | what it broke |
+|---|---|
+| "Refuse a call whose names changed since its client was heard" | Of eight clients that changed one name at once, seven ran out of their five tries. A slow upload of a busy name failed. A long upload's last batch was also refused for its own earlier ones, which could have been mended. |
+| "Send a datagram to TCP if its host changed the name by HTTP" | A timely update by UDP failed for five minutes after its host had changed the name by HTTP, or sent any bulk upload to the zone. A DHCP server on the operator's machine does just that, and may have no TCP. |
+
 It costs one row for each name of a small update, and two for each log entry with updates. Tests: `LastChangesTest`, `StampsTest`, `ResentUpdateTest`, and the story `GivingUp`.
