@@ -80,7 +80,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   private final Refetcher refetcher;
   private final LeaderTask chore;
   private @Nullable Loaded loaded;
-  private @Nullable Journal journal;
+  private volatile @Nullable Journal journal;
   private @Nullable Supplier<View> built;
   private volatile byte @Nullable [] nodeSecret;
   private volatile boolean usedOwnSecret = true;
@@ -193,6 +193,12 @@ public final class Tickets implements StateModule<TicketCommand> {
   public boolean journalsFollow(List<Member> voters) {
     Era era = terms().era();
     return (era.closing() == null && era.hasVoters(voters));
+  }
+
+  /** Whether some gateway issues tickets faster than the log takes them. Any thread may call. */
+  public boolean foldsLag() {
+    Journal own = journal;
+    return own != null && own.isLagging();
   }
 
   /** How many tickets are pending. Any thread may call. */

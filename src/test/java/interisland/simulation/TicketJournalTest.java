@@ -17,10 +17,12 @@ import interisland.ticket.Journal;
 import interisland.ticket.TicketCommand;
 import interisland.ticket.TicketIssuer;
 import interisland.ticket.TicketReader;
+import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,44 @@ class TicketJournalTest {
       ask(nodes.getFirst(), "late" + i + ".earth");
     }
     assertThat(world.millis() - before).isLessThan(1000);
+  }
+
+  /** The state loops run for a moment in each second, as behind the commands of a drain. */
+  @Test
+  void foldsKeepUpThoughTheLogSeldomTakesOne() {
+    start(3);
+    List<CompletableFuture<TicketIssuer.Pending>> misses = new ArrayList<>();
+    for (int ms = 0; ms < 16_000; ms += 10) {
+      if (ms % 1000 == 0) {
+        nodes.forEach(each -> each.life().threads().get(STATE_THREAD).pause());
+      } else if (ms % 1000 == 990) {
+        nodes.forEach(Machine::resume);
+      }
+      for (int i = 0; i < 50; i++) {
+        Name name = Name.of("n" + misses.size() + ".earth");
+        misses.add(nodes.getFirst().gateway().desk().issue(host(i + 1), name, Type.A, false));
+      }
+      world.run(ms % 1000 == 990 ? 2 : 10);
+    }
+    world.run(50);
+    assertThat(misses.stream().filter(miss -> miss.state() != Future.State.SUCCESS).count())
+        .isZero();
+  }
+
+  @Test
+  void theLeaderKnowsThatAnothersFoldsLag() {
+    start(3);
+    Machine leader = site.leader().orElseThrow();
+    Machine issuer = nodes.get((nodes.indexOf(leader) + 1) % 3);
+    issuer.life().threads().get(STATE_THREAD).pause();
+    for (int i = 0; i < 13_000; i++) {
+      var _ =
+          issuer.gateway().desk().issue(host(i % 50 + 1), Name.of("n" + i + ".earth"), 1, false);
+    }
+    Tickets tickets = leader.gateway().island().tickets();
+    assertThat(world.runUntil(tickets::foldsLag, 3000)).isTrue();
+    issuer.resume();
+    assertThat(world.runUntil(() -> !tickets.foldsLag(), 3000)).isTrue();
   }
 
   @Test

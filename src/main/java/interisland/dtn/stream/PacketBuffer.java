@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +36,9 @@ final class PacketBuffer implements Link.Keeper {
   private static final int MAX_SCALE = 4;
   private static final long FOLLOWER_PATIENCE_MS = 1000;
   private static final long POLL_MS = 100;
+
+  /** Bulk packets yield for at most this long a command, or followers would propose them. */
+  private static final long MAX_YIELD_MS = FOLLOWER_PATIENCE_MS / 2;
 
   /**
    * The fragments of our own messages in one command, which the command also applies: about three
@@ -94,6 +98,7 @@ final class PacketBuffer implements Link.Keeper {
   private final Loop loop;
   private final Supplier<Topology> topology;
   private final Runnable renewTopology;
+  private final BooleanSupplier logIsNeeded;
   private final long proposer;
   private final Line urgent = new Line(MAX_URGENT_GATHER_MS);
   private final Line bulk = new Line(MAX_BULK_GATHER_MS);
@@ -105,7 +110,9 @@ final class PacketBuffer implements Link.Keeper {
       Loop loop,
       long proposer,
       Supplier<Topology> topology,
-      Runnable renewTopology) {
+      Runnable renewTopology,
+      BooleanSupplier logIsNeeded) {
+    this.logIsNeeded = logIsNeeded;
     this.renewTopology = renewTopology;
     this.topology = topology;
     this.replica = replica;
@@ -200,6 +207,12 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   private void propose(Line line) {
+    if (line.equals(bulk)
+        && millis() - line.proposedAt < MAX_YIELD_MS
+        && logIsNeeded.getAsBoolean()) {
+      proposeIn(GATHER_MS, line);
+      return;
+    }
     List<Arrival> batch =
         line.waiting.values().stream()
             .limit((long) BATCH * scale(line))

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -84,6 +85,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   /** Names this node's latest turn as the sender. It starts at a random number. */
   private long term;
 
+  private BooleanSupplier logIsNeeded = () -> false;
+
   /** The suppliers read replicated state, and give the same objects until it changes. */
   public StreamTransport(
       StateContext replica,
@@ -111,6 +114,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   /** The listener hears, while a command is applied, that this island has gone back in time. */
   public void onRollback(Runnable listener) {
     mail.onRollback(listener);
+  }
+
+  /** Slows the intake of bulk packets while the log has other work that cannot wait. */
+  public void yieldWhile(BooleanSupplier urgentWork) {
+    logIsNeeded = urgentWork;
   }
 
   /** Gives this node a link, on a loop of its own. Call it before the log starts. */
@@ -478,7 +486,12 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
         term = surroundings.random().nextLong();
         PacketBuffer intake =
             new PacketBuffer(
-                replica, surroundings.loop(), term, this::lastTopology, this::topology);
+                replica,
+                surroundings.loop(),
+                term,
+                this::lastTopology,
+                this::topology,
+                logIsNeeded);
         running =
             new Running(
                 new Link(known, custody, intake, surroundings), intake, surroundings.loop());

@@ -68,6 +68,7 @@ public record Island(
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     transport.onRollback(tickets::wentBack);
+    transport.yieldWhile(tickets::foldsLag);
     feeds.listen(
         new FeedListener.Adapter() {
           @Override
