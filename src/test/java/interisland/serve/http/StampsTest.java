@@ -1,8 +1,5 @@
 package interisland.serve.http;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +15,10 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,12 +141,14 @@ class StampsTest {
         Stream.generate(
                 () ->
                     CompletableFuture.runAsync(
-                        () -> IntStream.range(0, 25).forEach(i -> update(i % 2 == 0 ? ADD : DELETE)),
+                        () ->
+                            IntStream.range(0, 25).forEach(i -> update(i % 2 == 0 ? ADD : DELETE)),
                         Thread::startVirtualThread))
             .limit(8)
             .toList();
 
-    assertThat(clients.stream().filter(each -> each.handle((_, e) -> e != null).join()).count()).isZero();
+    assertThat(clients.stream().filter(each -> each.handle((_, e) -> e != null).join()).count())
+        .isZero();
   }
 
   @Test
