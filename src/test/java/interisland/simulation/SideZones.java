@@ -175,8 +175,8 @@ final class SideZones {
     if (machine != null && zone != null) {
       var change = new Transaction(apex, zone.at(record.owner()), List.of(record));
       // Its key is for this name alone, and it also tries another.
-      var stray =
-          new Transaction(apex, List.of(), List.of(newAddress(Workload.below("stray", apex))));
+      Name other = record.owner().equals(apex) ? Workload.below("stray", apex) : apex;
+      var stray = new Transaction(apex, List.of(), List.of(RecordText.parse(other + " 9 TXT x")));
       var key =
           new Editor("host", "10.0.0.3", new Scope(List.of(new ZonePattern(record.owner())), null));
       referee.expect(
