@@ -20,8 +20,12 @@ final class EntryRedoer {
 
   /** Takes the entries that {@link WrittenEntries#write} put at this place in the bytes. */
   void redo(byte[] bytes, ByteReader in, TableWriter writer) {
-    int end = in.count(in.remaining()) + in.position();
-    boolean overwrites = writer.mayOverwrite(end - in.position());
+    redo(bytes, in, in.count(in.remaining()) + in.position(), writer);
+  }
+
+  /** Takes the entries from the reader's place up to an end, each after its length. */
+  void redo(byte[] bytes, ByteReader in, int end, TableWriter writer) {
+    boolean overwrites = writer.mayOverwrite();
     while (in.position() < end) {
       int count = list(bytes, in, end, writer.latest().apex());
       prefetcher.fetchNames(writer.latest(), hashes, count);

@@ -1,11 +1,14 @@
 package interisland.zone;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import interisland.dns.Name;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
 
 /**
  * One version of a table, while a checkpoint saves it. It keeps the shards without their layout, so
@@ -16,54 +19,50 @@ final class HeldShards implements AutoCloseable {
   final long version;
   final List<Shard> shards;
 
+  final TableFiles files;
   private final Name apex;
-  private int released;
+  private final Set<Shard> held;
 
   HeldShards(NameTable table) {
     apex = table.apex();
     version = table.version();
+    files = table.files();
     try {
       shards = table.layout().shards();
       shards.forEach(Shard::retain);
+      held = new HashSet<>(shards);
     } finally {
       Reference.reachabilityFence(table.layout());
     }
   }
 
-  /** The entries, deleted ones too, that a shard has gained since a base that holds it. */
-  void forEachSince(LargeZoneFiles.Base base, Shard shard, Consumer<Node> visitor) {
-    requireAllHeld();
-    if (base.equals(shard.base)) {
-      shard.forEachBetween(base.version(), version, visitor);
-    }
-  }
-
-  /** Writes a frame for each of some shards. */
-  void write(List<Shard> some, ZoneFrames.Writer out) throws IOException {
-    requireAllHeld();
+  /** Writes a frame for each of some shards, and returns the memory that they would load into. */
+  long writeAndRelease(List<Shard> some, ZoneFrames.Writer out) throws IOException {
+    long memory = 0;
     for (Shard shard : some) {
-      writeFrame(shard, out);
+      if (!held.contains(shard)) {
+        throw new IllegalStateException("a shard of " + apex + " may have been freed");
+      }
+      memory += OffHeap.blockBytes(writeFrame(shard, out));
+      release(shard);
     }
+    return memory;
   }
 
-  /** Writes a frame for every shard. Nothing can be read afterwards. */
-  void writeAndRelease(ZoneFrames.Writer out) throws IOException {
-    requireAllHeld();
-    for (Shard shard : shards) {
-      writeFrame(shard, out);
-      released++;
+  /** The shard's entries must not be read afterwards. */
+  void release(Shard shard) {
+    if (held.remove(shard)) {
       shard.release();
     }
   }
 
   @Override
   public void close() {
-    while (released < shards.size()) {
-      shards.get(released++).release();
-    }
+    shards.forEach(this::release);
   }
 
-  private void writeFrame(Shard shard, ZoneFrames.Writer out) throws IOException {
+  /** Returns the capacity that the frame states. */
+  private int writeFrame(Shard shard, ZoneFrames.Writer out) throws IOException {
     MemorySegment scratch = out.scratch(shard.capacity());
     int length = shard.save(scratch.address(), version);
     if (length == 0) {
@@ -73,11 +72,6 @@ final class HeldShards implements AutoCloseable {
       image.write(ShardImage.Room.SERVING, scratch);
     }
     out.write(scratch.asSlice(0, length).asByteBuffer());
-  }
-
-  private void requireAllHeld() {
-    if (released > 0) {
-      throw new IllegalStateException("some shards of " + apex + " may have been freed");
-    }
+    return Shard.capacityIn(scratch.asSlice(0, Shard.HEADER_BYTES).toArray(JAVA_BYTE));
   }
 }

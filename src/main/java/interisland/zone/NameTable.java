@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signing only in a frozen version of a signed, whole zone
  */
-record NameTable(Name apex, ShardMap layout, long version, @Nullable Signing signing) {
-  NameTable(Name apex, ShardMap layout, long version) {
-    this(apex, layout, version, null);
+record NameTable(
+    Name apex, ShardMap layout, long version, TableFiles files, @Nullable Signing signing) {
+  /** Another version of this table, which is not frozen. */
+  NameTable at(long other, ShardMap itsLayout) {
+    return new NameTable(apex, itsLayout, other, files, null);
   }
 
   /** Copies the entry of a name within the zone, if it has one. */

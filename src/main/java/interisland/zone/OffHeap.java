@@ -47,6 +47,38 @@ final class OffHeap {
     PACKED
   }
 
+  /** Memory that is set aside for one thread's next blocks. Closing it frees what is left. */
+  static final class Stretch implements AutoCloseable {
+    static final Stretch NONE = new Stretch(0);
+
+    private long next;
+    private long left;
+
+    Stretch(long bytes) {
+      left = blockBytes(bytes);
+      next = left == 0 ? 0 : allocate(left, Place.ANYWHERE);
+    }
+
+    /** As {@link #allocate}. */
+    long take(long wanted) {
+      long bytes = blockBytes(wanted);
+      if (bytes > left) {
+        return allocate(wanted, Place.ANYWHERE);
+      }
+      left -= bytes;
+      next += bytes;
+      return next - bytes;
+    }
+
+    @Override
+    public void close() {
+      if (left > 0) {
+        free(next, left, false);
+        left = 0;
+      }
+    }
+  }
+
   private record Hole(long address, long bytes) {
     long end() {
       return address + bytes;
@@ -63,8 +95,12 @@ final class OffHeap {
 
   private OffHeap() {}
 
+  static long blockBytes(long wanted) {
+    return roundUp(wanted, BLOCK_ALIGNMENT);
+  }
+
   static synchronized long allocate(long wanted, Place place) {
-    long bytes = roundUp(wanted, BLOCK_ALIGNMENT);
+    long bytes = blockBytes(wanted);
     Hole hole =
         switch (place) {
           case ANYWHERE ->
@@ -111,7 +147,7 @@ final class OffHeap {
   }
 
   static synchronized void free(long address, long wanted, boolean retired) {
-    Hole block = new Hole(address, roundUp(wanted, BLOCK_ALIGNMENT));
+    Hole block = new Hole(address, blockBytes(wanted));
     allocatedBytes -= block.bytes();
     if (retired) {
       retiredBytes -= wanted;

@@ -25,10 +25,9 @@ import org.jspecify.annotations.Nullable;
  * A file of {@link ZoneFrames} beside a checkpoint's main file of zones. It is named after its
  * contents, and later checkpoints link to it while those last.
  *
- * @param parts how many shards of one large zone it holds, or how many small zones
+ * @param parts how many shards of one large zone it holds, or how many small zones; else 0
  */
 record OwnFile(String name, long parts) {
-  private static final String PREFIX = "zone-";
 
   interface Writing {
     void to(ZoneFrames.Writer out) throws IOException;
@@ -48,9 +47,10 @@ record OwnFile(String name, long parts) {
   }
 
   /** Writes a file, whose name is a hash of the description and of the frames' checksums. */
-  static OwnFile write(Path main, long parts, byte[] description, Writing writing)
+  static OwnFile write(
+      ZoneFileKind kind, Path main, long parts, byte[] description, Writing writing)
       throws IOException {
-    Path draft = main.resolveSibling(PREFIX + "draft");
+    Path draft = main.resolveSibling(kind.prefix + "draft");
     MessageDigest identity = Sha256.newDigest();
     identity.update(description);
     try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
@@ -58,7 +58,7 @@ record OwnFile(String name, long parts) {
       writing.to(out);
       out.sync();
     }
-    String name = PREFIX + HexFormat.of().formatHex(identity.digest());
+    String name = kind.prefix + HexFormat.of().formatHex(identity.digest());
     Files.move(draft, main.resolveSibling(name), StandardCopyOption.REPLACE_EXISTING);
     return new OwnFile(name, parts);
   }
@@ -81,12 +81,13 @@ record OwnFile(String name, long parts) {
   /**
    * The file's shards, copied into memory: a mapped file could change after it had been checked.
    */
-  List<Shard> shards(Path main) throws IOException {
-    return read(main, frames -> SavedZones.readShards(frames, parts));
+  List<Shard> shards(Path main, OffHeap.Stretch memory) throws IOException {
+    return read(main, frames -> SavedZones.readShards(frames, parts, memory));
   }
 
   private Path beside(Path main) {
-    if (!name.matches(PREFIX + "[0-9a-f]+") || !Files.exists(main.resolveSibling(name))) {
+    if (!name.matches(ZoneFileKind.of(name).prefix + "[0-9a-f]+")
+        || !Files.exists(main.resolveSibling(name))) {
       throw new MalformedException(main + " needs a file that is not beside it: " + name);
     }
     return main.resolveSibling(name);

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The zones in a checkpoint, as {@link ZoneFrames}: one for the claims and confirmations, then for
  * each zone one that describes it and one for each shard's block, which loading only copies. A
- * large zone has {@link LargeZoneFiles}, and the small zones share an {@link OwnFile} if they are
- * many.
+ * large zone has {@link ZoneRanges}, and the small zones share an {@link OwnFile} if they are many.
  */
 record SavedZones(Origins origins, List<Loaded> zones) {
 
@@ -65,8 +64,9 @@ record SavedZones(Origins origins, List<Loaded> zones) {
       }
       out.write(top.toBytes());
       for (Large zone : zones.large()) {
-        LargeZoneFiles.save(zone.table(), zone.description(), file, previous);
-        out.write(zone.description().toBytes());
+        ZoneRanges ranges =
+            RangeSaver.save(zone.table(), zone.description().toBytes(), file, previous);
+        out.write(ranges.write(zone.description().varint(0)).toBytes());
       }
       for (TableZone zone : inside) {
         writeSmall(zone, out);
@@ -94,6 +94,7 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     }
     OwnFile own =
         OwnFile.write(
+            ZoneFileKind.WHOLE,
             main,
             small.size(),
             new byte[0],
@@ -109,7 +110,8 @@ record SavedZones(Origins origins, List<Loaded> zones) {
   private static void writeSmall(TableZone zone, ZoneFrames.Writer out) throws IOException {
     try (HeldShards table = new HeldShards(zone.table())) {
       out.write(describe(zone).varint(table.shards.size()).toBytes());
-      table.writeAndRelease(out);
+      table.files.forget();
+      var _ = table.writeAndRelease(table.shards, out);
     }
   }
 
@@ -144,26 +146,37 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     while (zones.size() < count) {
       ByteReader in = frames.next();
       Description zone = Description.read(in);
-      long shards = in.varint();
-      TableWriter writer =
-          in.remaining() == 0
-              ? new TableWriter(zone.apex(), readShards(frames, shards), ShardImage.Room.BUSY)
-              : LargeZoneFiles.load(
-                  zone,
-                  new OwnFile(in.text(), shards),
-                  in.remaining() == 0 ? null : OwnFile.described(in),
-                  frames.file);
+      TableWriter writer = readTable(zone, in, frames);
       zones.add(new Loaded(zone, new Contents(writer, zone.summary()), shared));
     }
     return zones;
   }
 
-  static List<Shard> readShards(ZoneFrames.Reader frames, long count) throws IOException {
+  /** A table has at least one shard, so a count of none stands before its ranges. */
+  private static TableWriter readTable(Description zone, ByteReader in, ZoneFrames.Reader frames)
+      throws IOException {
+    long shards = in.varint();
+    if (shards == 0) {
+      return RangeLoader.load(zone.apex(), ZoneRanges.read(in), frames.file);
+    }
+    return in.remaining() == 0
+        ? new TableWriter(
+            zone.apex(), readShards(frames, shards, OffHeap.Stretch.NONE), ShardImage.Room.BUSY)
+        : BaseAndDelta.load(
+            zone,
+            new OwnFile(in.text(), shards),
+            in.remaining() == 0 ? null : OwnFile.described(in),
+            frames.file);
+  }
+
+  static List<Shard> readShards(ZoneFrames.Reader frames, long count, OffHeap.Stretch memory)
+      throws IOException {
     List<Shard> shards = new ArrayList<>();
     try {
       for (long left = count; left > 0; left--) {
         int length = frames.fill();
-        shards.add(new Shard(frames.buffer, length, false, OffHeap.Place.ANYWHERE));
+        shards.add(
+            new Shard(frames.buffer, length, false, memory.take(Shard.capacityIn(frames.buffer))));
       }
     } catch (IOException | MalformedException e) {
       shards.forEach(Shard::discard);

@@ -4,12 +4,14 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Wire;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,8 +65,8 @@ final class Shard {
   final int prefix;
   final long address;
 
-  /** The file that holds this shard. Whichever thread saves or loads the shard sets it. */
-  volatile LargeZoneFiles.@Nullable Base base;
+  /** Null until its table has been changed. The writer sets it before any snapshot has it. */
+  @Nullable PackedChanges packedChanges;
 
   private final boolean secret;
   private final int slots;
@@ -92,20 +94,20 @@ final class Shard {
   private int fetched;
 
   /**
-   * Copies a block of this length. If the array is shorter, the caller is to write the rest at
-   * {@link #address}.
+   * Copies a block of this length to memory of its {@link #capacityIn capacity}. If the array is
+   * shorter, the caller is to write the rest at {@link #address}.
    */
-  Shard(byte[] block, int length, boolean secret, OffHeap.Place place) {
+  Shard(byte[] block, int length, boolean secret, long address) {
     this.secret = secret;
     depth = Wire.u32(block, 0);
     prefix = Wire.u32(block, 4);
     usedSlots = Wire.u32(block, 8);
     slots = Wire.u32(block, 12);
-    capacity = Wire.u32(block, 16);
+    capacity = capacityIn(block);
     offsetMask = offsetMask(capacity);
     packedEnd = Objects.checkIndex(length, capacity);
     end = length;
-    address = OffHeap.allocate(capacity, place);
+    this.address = address;
     MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, Math.min(length, block.length));
   }
 
@@ -131,12 +133,7 @@ final class Shard {
    * Writes the index and the entries of a version after a block's header, and returns their end.
    */
   private int copyTo(long block, int blockMask, long version) {
-    // The appended entries are met in no order, so fetch them first in one sweep.
-    int sum = 0;
-    for (int offset = packedEnd, last = end; offset < last; offset += CACHE_LINE_BYTES) {
-      sum += ALL.get(JAVA_BYTE, address + offset);
-    }
-    fetched = sum;
+    fetchAppended();
     int at = HEADER_BYTES + slots * Integer.BYTES;
     // Entries lie in the order of their slots after one compaction, so most move in long runs.
     int runEnd = 0;
@@ -159,6 +156,15 @@ final class Shard {
     }
     MemorySegment.copy(ALL, address + runEnd - runBytes, ALL, block + at - runBytes, runBytes);
     return at;
+  }
+
+  /** The appended entries are met in no order, so they are first fetched in one sweep. */
+  private void fetchAppended() {
+    int sum = 0;
+    for (int offset = packedEnd, last = end; offset < last; offset += CACHE_LINE_BYTES) {
+      sum += ALL.get(JAVA_BYTE, address + offset);
+    }
+    fetched = sum;
   }
 
   /**
@@ -188,6 +194,10 @@ final class Shard {
   /** Whether the shard was made with more room than a calm table needs. */
   boolean isRoomy() {
     return capacity - packedEnd > packedEnd / 16;
+  }
+
+  static int capacityIn(byte[] block) {
+    return Wire.u32(block, 16);
   }
 
   int capacity() {
@@ -376,18 +386,27 @@ final class Shard {
     return entryBytes < LONG_SIZE ? 1 : 1 + Integer.BYTES;
   }
 
-  /** The entries of a version that were appended after an earlier one. */
-  void forEachBetween(long earlier, long version, Consumer<Node> visitor) {
-    Node node = new Node();
+  /** Adds the slots whose entries in a version were appended after an earlier one. */
+  void addAppended(long earlier, long version, BitSet into) {
+    if (lastVersion <= earlier) {
+      return;
+    }
+    fetchAppended();
     for (int slot = 0; slot < slots; slot++) {
-      int word = word(slot);
-      int newest = word & offsetMask;
-      if (newest >= packedEnd
-          && visible(newest, version) != visible(newest, earlier)
-          && read(word, version, node)) {
-        visitor.accept(node);
+      int newest = word(slot) & offsetMask;
+      if (newest >= packedEnd && visible(newest, version) != visible(newest, earlier)) {
+        into.set(slot);
       }
     }
+  }
+
+  /** Writes the entry, deleted or not, that a version has in a slot, after its length. */
+  void writeEntry(int slot, long version, ByteWriter out) {
+    int offset = visible(word(slot) & offsetMask, version);
+    int stored = storedBytes(offset);
+    int size = stored - (stored <= LONG_SIZE ? 1 : 1 + Integer.BYTES);
+    int at = out.varint(size).extend(size);
+    MemorySegment.copy(ALL, JAVA_BYTE, address + offset + stored - size, out.array(), at, size);
   }
 
   /** Orders the shards of a table, whatever their depths. */
@@ -450,9 +469,6 @@ final class Shard {
     }
     deadBytes += room - size;
     deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - deleted(at);
-    if (base != null) {
-      base = null;
-    }
     ALL.set(JAVA_BYTE, at, (byte) size);
     MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at + 1, size);
     return true;

@@ -173,7 +173,8 @@ final class ShardImage {
 
   private Shard toShard(Room room, int nextEntryBytes, boolean secret, OffHeap.Place place) {
     byte[] index = index(room, nextEntryBytes, secret);
-    Shard shard = new Shard(index, length(room), secret, place);
+    Shard shard =
+        new Shard(index, length(room), secret, OffHeap.allocate(Shard.capacityIn(index), place));
     copyEntries(shard.address + index.length);
     return shard;
   }

@@ -16,7 +16,10 @@ final class ShardMap {
   private final Shard[] shards;
   private final int depth;
 
-  /** Takes shards that cover every hash once, and leaves places for shards this deep. */
+  /**
+   * Takes shards that cover each hash once, or each of a range, and leaves places for shards this
+   * deep.
+   */
   ShardMap(List<Shard> covering, int minDepth) {
     int deepest = minDepth;
     for (Shard shard : covering) {
@@ -68,9 +71,18 @@ final class ShardMap {
   ShardMap deepen(int minDepth) {
     try {
       ShardMap deeper = copy(minDepth);
+      clear();
+      return deeper;
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /** Lets go of the shards, when no snapshot shares this layout. */
+  void clear() {
+    try {
       shards().forEach(Shard::release);
       Arrays.fill(shards, null);
-      return deeper;
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -84,9 +96,12 @@ final class ShardMap {
 
   private static List<Shard> distinct(Shard[] places) {
     List<Shard> shards = new ArrayList<>(places.length);
-    for (int at = 0; at < places.length && places[at] != null; ) {
-      shards.add(places[at]);
-      at += places.length >> places[at].depth;
+    for (int at = 0; at < places.length; ) {
+      Shard shard = places[at];
+      if (shard != null) {
+        shards.add(shard);
+      }
+      at += shard == null ? 1 : places.length >> shard.depth;
     }
     return shards;
   }

@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
  * shard; a full shard is repacked into a new block, and earlier versions keep the old one.
  */
 final class TableWriter {
-  /** Changes of less than this share of a table fit the room that a calm table has. */
-  private static final int FEW_CHANGES_DIVISOR = 128;
-
   private NameTable next;
   private @Nullable NameTable frozen;
   private boolean layoutShared;
   private Room room;
   private long churn;
   private boolean whole;
-
-  /** How many more bytes of entries are redone before any is overwritten. */
-  private long appendable;
 
   /**
    * The signing index hears of each entry as it is written, but of the apex only when a version is
@@ -36,11 +30,19 @@ final class TableWriter {
 
   /** The room is what a shard gets when it has filled up. */
   TableWriter(Name apex, List<Shard> shards, Room room) {
-    this.next = new NameTable(apex, new ShardMap(shards, 0), 0);
+    this(apex, shards, room, 0);
+  }
+
+  private TableWriter(Name apex, List<Shard> shards, Room room, long version) {
+    this.next = new NameTable(apex, new ShardMap(shards, 0), version, new TableFiles(), null);
     this.room = room;
     churn = shards.stream().filter(Shard::isRoomy).mapToLong(Shard::capacity).sum();
-    appendable = shards.stream().mapToLong(Shard::capacity).sum() / FEW_CHANGES_DIVISOR;
     shards.stream().filter(Shard::isClogged).forEach(this::unclog);
+  }
+
+  /** For a part of a table that is being loaded. It takes only names of that part. */
+  static TableWriter ofRange(Name apex, List<Shard> shards) {
+    return new TableWriter(apex, shards, Room.BUSY, TableFiles.LOADED);
   }
 
   static TableWriter empty(Name apex, Room room) {
@@ -80,8 +82,8 @@ final class TableWriter {
         signing = Signing.of(next, signing);
         apexUnread = false;
       }
-      frozen = new NameTable(next.apex(), next.layout(), next.version(), signing);
-      next = new NameTable(next.apex(), next.layout(), next.version() + 1);
+      frozen = new NameTable(next.apex(), next.layout(), next.version(), next.files(), signing);
+      next = next.at(next.version() + 1, next.layout());
       layoutShared = true;
     }
     return frozen;
@@ -112,20 +114,23 @@ final class TableWriter {
   }
 
   /**
-   * Hears of entries that are to be redone, and says whether to try {@link #overwrite}. That needs
-   * a table that was never frozen, and so has no reader. A few changes are still appended, since
-   * the next checkpoint then need not write the whole table.
+   * Whether to try {@link #overwrite}. That needs a table that was never frozen, and so has no
+   * reader.
    */
-  boolean mayOverwrite(int bytes) {
-    appendable -= bytes;
-    return next.version() == 0 && appendable < 0;
+  boolean mayOverwrite() {
+    return next.version() <= 0;
   }
 
   /** As {@link #write}, but in the place of the name's last entry. False if it does not fit. */
   boolean overwrite(long hash, Node entry) {
     ShardMap layout = next.layout();
     try {
-      return entry.slot >= 0 && layout.shard(hash).overwrite(entry.slot, entry);
+      Shard shard = layout.shard(hash);
+      boolean fits = entry.slot >= 0 && shard.overwrite(entry.slot, entry);
+      if (fits && next.version() != TableFiles.LOADED) {
+        PackedChanges.overwritten(shard, entry.slot);
+      }
+      return fits;
     } finally {
       Reference.reachabilityFence(layout);
     }
@@ -136,7 +141,7 @@ final class TableWriter {
   void revert(NameTable version) {
     if (frozen != version) {
       version.layout().shards().forEach(shard -> shard.revert(version.version()));
-      next = new NameTable(version.apex(), version.layout(), version.version() + 1);
+      next = version.at(version.version() + 1, version.layout());
       frozen = version;
       signing = version.signing();
       layoutShared = true;
@@ -200,18 +205,24 @@ final class TableWriter {
 
   private void renew(Shard shard, Room spare, int nextEntryBytes, Place place) {
     Shard compacted = shard.compacted(spare, nextEntryBytes, place);
-    replace(
-        shard,
-        compacted != null ? List.of(compacted) : repacked(shard, spare, nextEntryBytes, place));
+    if (compacted == null) {
+      replace(shard, repacked(shard, spare, nextEntryBytes, place));
+    } else {
+      new PackedChanges.Handover(next, shard).toCompacted(compacted);
+      replace(shard, List.of(compacted));
+    }
   }
 
   private List<Shard> repacked(Shard shard, Room spare, int nextEntryBytes, Place place) {
-    return next.fromImage(
-        shard,
-        image ->
-            image.split().stream()
-                .map(part -> part.toShard(spare, nextEntryBytes, place))
-                .toList());
+    PackedChanges.Handover changes = new PackedChanges.Handover(next, shard);
+    int moreBytes = nextEntryBytes + changes.roomForDeleted();
+    List<Shard> parts =
+        next.fromImage(
+            shard,
+            image ->
+                image.split().stream().map(part -> part.toShard(spare, moreBytes, place)).toList());
+    changes.toParts(parts);
+    return parts;
   }
 
   private void replace(Shard shard, List<Shard> parts) {
@@ -219,7 +230,7 @@ final class TableWriter {
     int depth = parts.stream().mapToInt(part -> part.depth).reduce(old.depth(), Math::max);
     if (layoutShared || depth > old.depth()) {
       ShardMap layout = layoutShared ? old.copy(depth) : old.deepen(depth);
-      next = new NameTable(next.apex(), layout, next.version());
+      next = next.at(next.version(), layout);
       layoutShared = false;
     }
     if (shard.isShared()) {

@@ -25,10 +25,16 @@ import java.util.zip.CRC32C;
 final class ZoneFrames {
   private static final int MAGIC = 0x49495a4e; // "IIZN"
 
-  /** In version 2 a main file may name deltas, which a reader of 1 would pass over. */
-  static final int VERSION = 2;
+  /** A main file may name deltas from version 2 on, and ranges from version 3 on. */
+  static final int VERSION = 3;
+
+  static final int FRAME_HEADER_BYTES = 8;
+  private static final int FILE_HEADER_BYTES = 8;
 
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Where a frame starts in its file, and its number. */
+  record Place(long offset, int frame) {}
 
   private ZoneFrames() {}
 
@@ -58,12 +64,18 @@ final class ZoneFrames {
     private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
     private MemorySegment scratch = MemorySegment.NULL;
     private int frame;
+    private long offset = FILE_HEADER_BYTES;
 
     /** {@code contents} hears the checksum of each frame, with its length. */
     Writer(FileChannel channel, int version, Consumer<byte[]> contents) {
       this.contents = contents;
       this.channel = channel;
       buffer.putInt(MAGIC).putInt(version);
+    }
+
+    /** That of the next frame. */
+    Place place() {
+      return new Place(offset, frame);
     }
 
     MemorySegment scratch(int bytes) {
@@ -80,7 +92,8 @@ final class ZoneFrames {
     void write(ByteBuffer bytes) throws IOException {
       int checksum = checksum(frame++, bytes);
       contents.accept(new ByteWriter().u32(checksum).u32(bytes.remaining()).toBytes());
-      if (buffer.remaining() < 2 * Integer.BYTES) {
+      offset += FRAME_HEADER_BYTES + bytes.remaining();
+      if (buffer.remaining() < FRAME_HEADER_BYTES) {
         flush();
       }
       buffer.putInt(bytes.remaining()).putInt(checksum);
@@ -131,6 +144,12 @@ final class ZoneFrames {
       }
     }
 
+    /** Only before the first frame is read. */
+    void skipTo(Place place) throws IOException {
+      stream.skipNBytes(place.offset() - FILE_HEADER_BYTES);
+      frame = place.frame();
+    }
+
     ByteReader next() throws IOException {
       return new ByteReader(nextBytes());
     }
@@ -145,7 +164,8 @@ final class ZoneFrames {
       int length = stream.readInt();
       int expected = stream.readInt();
       if (length >= 0 && length <= fileBytes) {
-        buffer = length > buffer.length ? new byte[length] : buffer;
+        buffer =
+            length > buffer.length ? new byte[length + Math.min(length, BUFFER_BYTES)] : buffer;
         stream.readFully(buffer, 0, length);
         if (checksum(frame, ByteBuffer.wrap(buffer, 0, length)) == expected) {
           frame++;

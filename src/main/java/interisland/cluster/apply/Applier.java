@@ -99,7 +99,8 @@ public final class Applier {
     effects = new EffectLog(data.effects(), environment);
     stretches = new Stretches(state, effects);
     schedule =
-        new CheckpointSchedule(policy, environment.state(), stretches::replayNanos, this::wake);
+        new CheckpointSchedule(
+            proposer.self(), policy, environment.state(), stretches::replayNanos, this::wake);
   }
 
   public long applied() {
@@ -541,8 +542,14 @@ public final class Applier {
     try {
       Checkpoint sealed = writer.get();
       data.twins().add(sealed);
-      environment.raft().execute(() -> listener.checkpointed(sealed, attempt.logBytes()));
-      environment.state().execute(() -> schedule.written(attempt, sealed.position()));
+      environment
+          .raft()
+          .execute(
+              () -> {
+                listener.checkpointed(sealed, attempt.logBytes());
+                // Only now, since the next checkpoint builds on this one.
+                environment.state().execute(() -> schedule.written(attempt, sealed.position()));
+              });
     } catch (UncheckedIOException e) {
       environment.state().execute(schedule::failed);
       environment.raft().execute(() -> listener.checkpointFailed(e));

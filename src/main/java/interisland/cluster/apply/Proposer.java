@@ -90,6 +90,10 @@ public final class Proposer {
     nonce = random.nextLong();
   }
 
+  Member self() {
+    return self;
+  }
+
   /** The position of the first session's opening: no commit came before it unseen. */
   public CompletableFuture<Long> joined() {
     return joined;

@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Folders;
 import interisland.cluster.log.Mark;
+import interisland.zone.ZoneFileKind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -65,6 +66,9 @@ public record Manifest(long cluster, Mark mark, List<File> files) {
 
   private static final int MAGIC = 0x49494350;
 
+  /** A large zone is only searched for changes, which is this many times quicker than writing. */
+  private static final int SEARCHED_BYTES_A_BYTE = 32;
+
   long position() {
     return mark.position();
   }
@@ -73,10 +77,22 @@ public record Manifest(long cluster, Mark mark, List<File> files) {
     return files.stream().mapToLong(File::size).sum();
   }
 
-  /** About what another checkpoint would take: the store's tables are shared, the rest is not. */
+  /**
+   * The most that another checkpoint would take: the store's tables are shared, the rest is not.
+   */
   public long bytesToWrite() {
+    return bytesOf(ZoneFileKind.WHOLE) + bytesOf(ZoneFileKind.RANGE);
+  }
+
+  /** What another checkpoint costs however little has changed, as bytes written. */
+  public long usualBytes() {
+    return bytesOf(ZoneFileKind.WHOLE) + bytesOf(ZoneFileKind.RANGE) / SEARCHED_BYTES_A_BYTE;
+  }
+
+  private long bytesOf(ZoneFileKind kind) {
     return files.stream()
         .filter(file -> !file.path().startsWith(Checkpoint.STORE + "/"))
+        .filter(file -> ZoneFileKind.of(file.path()) == kind)
         .mapToLong(File::size)
         .sum();
   }

@@ -6,35 +6,95 @@ import interisland.base.time.Scheduler;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.Mark;
+import interisland.cluster.log.Member;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointScheduleTest {
+  private static final List<Member> VOTERS =
+      IntStream.range(0, 5).mapToObj(number -> new Member("m" + number, "a" + number)).toList();
+
+  private final Scheduler scheduler = new Scheduler();
+  private final Scheduler.Host loop = scheduler.newHost();
   private long replayMs;
 
   @ParameterizedTest
-  @CsvSource({"1, 200", "150, 1050", "1500, 4000"})
-  void largerZonesAreWrittenLessOften(long megabytes, long dueMs) {
-    CheckpointSchedule schedule =
-        new CheckpointSchedule(
-            CheckpointPolicy.DEFAULT,
-            new Scheduler().newHost(),
-            () -> replayMs * 1_000_000,
-            () -> {});
-    schedule.published(
-        new Manifest(
-            1,
-            new Mark(1, 1, List.of()),
-            List.of(
-                new Manifest.File("zones", megabytes * 1_000_000, 0),
-                new Manifest.File("store/values-1.blob", 1L << 32, 0))));
+  @CsvSource({
+    "zones, 1, 200",
+    "zones, 150, 1050",
+    "zones, 1500, 4000",
+    "zone-range-1, 150, 200",
+    "zone-range-1, 1600, 350",
+    "zone-changes-1, 1600, 200"
+  })
+  void theMoreIsWrittenEachTimeTheRarerAreCheckpoints(String file, long megabytes, long dueMs) {
+    CheckpointSchedule schedule = schedule(0, file, megabytes);
     replayMs = dueMs - 1;
     assertThat(schedule.isDue(2, true, false)).isFalse();
     replayMs = dueMs;
     assertThat(schedule.isDue(2, true, false)).isTrue();
     assertThat(schedule.isDue(2, false, false)).as("while it catches up").isFalse();
+
     schedule.written(schedule.begun(0), 2);
     assertThat(schedule.isDue(3, true, false)).isFalse();
+  }
+
+  @Test
+  void membersWriteAtDifferentTimes() {
+    List<CheckpointSchedule> all =
+        IntStream.range(0, 5).mapToObj(member -> schedule(member, "zones", 1)).toList();
+    for (int due = 0; due <= 5; due++) {
+      replayMs = 101 + 20 * due;
+      assertThat(all).filteredOn(each -> each.isDue(2, true, false)).hasSize(due);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "10"})
+  void aSlowDrainIsNoLull(int secondsBetweenBursts) {
+    CheckpointSchedule schedule = schedule(0, "zones", 1500);
+    while (replayMs < 3900) {
+      replayMs += 30;
+      schedule.applied(1);
+      scheduler.runFor(1000L * secondsBetweenBursts);
+      assertThat(schedule.isDue(2, true, false)).isFalse();
+    }
+    scheduler.runFor(41_000);
+    assertThat(schedule.isDue(2, true, false)).isTrue();
+  }
+
+  @Test
+  void aLullKeepsTheRestAfterACheckpoint() {
+    CheckpointSchedule schedule = schedule(0, "zones", 1);
+    CheckpointSchedule.Attempt slow = schedule.begun(loop.nanos());
+    scheduler.runFor(1000);
+    schedule.written(slow, 2);
+    replayMs = 100;
+    schedule.applied(1);
+    scheduler.runFor(8000);
+    assertThat(schedule.isDue(3, true, false)).isFalse();
+    scheduler.runFor(1500);
+    assertThat(schedule.isDue(3, true, false)).isTrue();
+  }
+
+  private CheckpointSchedule schedule(int member, String file, long megabytes) {
+    CheckpointSchedule schedule =
+        new CheckpointSchedule(
+            VOTERS.get(member),
+            CheckpointPolicy.DEFAULT,
+            loop,
+            () -> replayMs * 1_000_000,
+            () -> {});
+    schedule.published(
+        new Manifest(
+            1,
+            new Mark(1, 1, VOTERS),
+            List.of(
+                new Manifest.File(file, megabytes * 1_000_000, 0),
+                new Manifest.File("store/values-1.blob", 1L << 32, 0))));
+    return schedule;
   }
 }
