@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * One version of a table, while a checkpoint saves it. It keeps the shards without their layout, so
- * that each can be freed once it is written. A snapshot would keep all that a drain replaces
+ * One version of a table, while it is saved or checked. It keeps the shards without their layout,
+ * so that each can be freed once it is read. A snapshot would keep all that a drain replaces
  * meanwhile. One thread owns it.
  */
 final class HeldShards implements AutoCloseable {
@@ -20,7 +20,7 @@ final class HeldShards implements AutoCloseable {
   final List<Shard> shards;
 
   final TableFiles files;
-  private final Name apex;
+  final Name apex;
   private final Set<Shard> held;
 
   HeldShards(NameTable table) {
@@ -40,13 +40,17 @@ final class HeldShards implements AutoCloseable {
   long writeAndRelease(List<Shard> some, ZoneFrames.Writer out) throws IOException {
     long memory = 0;
     for (Shard shard : some) {
-      if (!held.contains(shard)) {
-        throw new IllegalStateException("a shard of " + apex + " may have been freed");
-      }
+      requireHeld(shard);
       memory += OffHeap.blockBytes(writeFrame(shard, out));
       release(shard);
     }
     return memory;
+  }
+
+  void requireHeld(Shard shard) {
+    if (!held.contains(shard)) {
+      throw new IllegalStateException("a shard of " + apex + " may have been freed");
+    }
   }
 
   /** The shard's entries must not be read afterwards. */

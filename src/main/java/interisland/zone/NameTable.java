@@ -82,7 +82,7 @@ record NameTable(
   Iterable<RecordBatch> recordsByShard() {
     List<Shard> shards = new ArrayList<>(layout.shards());
     Collections.shuffle(shards, new SplittableRandom(0));
-    return () -> new RecordBatches(this, shards.iterator());
+    return () -> new RecordBatches(apex, version, this, shards.iterator());
   }
 
   /** The memory that it takes. */

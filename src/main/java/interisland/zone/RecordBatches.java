@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import interisland.dns.Name;
 import java.lang.ref.Reference;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -7,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a table's shards to the heap, one {@link RecordBatch} at a time. */
 final class RecordBatches implements Iterator<RecordBatch> {
-  private final NameTable table;
+  private final Name apex;
+  private final long version;
+  private final Object keeper;
   private final Iterator<Shard> shards;
   private final Node outline = Node.outline();
 
@@ -19,8 +22,11 @@ final class RecordBatches implements Iterator<RecordBatch> {
   /** The bytes of that slot's records that earlier batches took. */
   private int taken;
 
-  RecordBatches(NameTable table, Iterator<Shard> shards) {
-    this.table = table;
+  /** The shards last as long as their keeper. */
+  RecordBatches(Name apex, long version, Object keeper, Iterator<Shard> shards) {
+    this.apex = apex;
+    this.version = version;
+    this.keeper = keeper;
     this.shards = shards;
   }
 
@@ -35,11 +41,11 @@ final class RecordBatches implements Iterator<RecordBatch> {
       throw new NoSuchElementException();
     }
     Shard shard = begun == null ? shards.next() : begun;
-    RecordBatch batch = new RecordBatch(table.apex(), shard.capacity());
+    RecordBatch batch = new RecordBatch(apex, shard.capacity());
     try {
       begun = fill(batch, shard) ? null : shard;
     } finally {
-      Reference.reachabilityFence(table);
+      Reference.reachabilityFence(keeper);
     }
     return batch;
   }
@@ -47,7 +53,7 @@ final class RecordBatches implements Iterator<RecordBatch> {
   /** False if the batch filled up before the shard's end. */
   private boolean fill(RecordBatch batch, Shard shard) {
     for (; slot < shard.slots(); slot++) {
-      long entry = shard.outline(slot, table.version(), outline);
+      long entry = shard.outline(slot, version, outline);
       if (entry != 0) {
         int reached = batch.add(outline, entry, outline.recordsFrom() + taken);
         if (reached < outline.entryBytes) {

@@ -102,6 +102,9 @@ public interface ZoneEditor {
    */
   void tidy();
 
+  /** The size of all the entries that edits have written. It differs from node to node. */
+  long editedBytes();
+
   /** About the size of what has changed since the last {@link #takeChanges} or {@link #load}. */
   long changedBytes();
 

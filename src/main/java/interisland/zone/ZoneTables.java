@@ -70,6 +70,7 @@ public final class ZoneTables implements ZoneEditor {
   private Ancestors aboveClaims = Ancestors.NONE;
   private Map<String, Long> confirmations = new HashMap<>();
   private ZoneChanges changes = new ZoneChanges();
+  private long editedBytes;
   private boolean confirmationsShared;
   private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
@@ -133,7 +134,7 @@ public final class ZoneTables implements ZoneEditor {
     revision.close();
     Held zone = requireNonNull(held.get(revision.apex()));
     zone.revision = null;
-    changes.written(revision.apex(), zone.contents.takeWritten());
+    written(revision.apex(), zone.contents.takeWritten());
     zone.soa = soa;
     zone.head = head;
     changed.merge(revision.apex(), zone.info.withheld(), Boolean::logicalOr);
@@ -162,14 +163,14 @@ public final class ZoneTables implements ZoneEditor {
   public void put(Name apex, Name owner, List<Rr> records) {
     Contents contents = change(apex).unrevised().noting();
     contents.put(owner, Records.pack(records), scratch);
-    changes.written(apex, contents.takeWritten());
+    written(apex, contents.takeWritten());
   }
 
   @Override
   public void hold(Name apex, Name name, @Nullable Verdict verdict) {
     Contents contents = change(apex).unrevised().noting();
     contents.hold(name, verdict);
-    changes.written(apex, contents.takeWritten());
+    written(apex, contents.takeWritten());
   }
 
   @Override
@@ -243,6 +244,16 @@ public final class ZoneTables implements ZoneEditor {
     confirmations.put(origin, time);
     changes.originsChanged();
     snapshot = null;
+  }
+
+  private void written(Name apex, WrittenEntries entries) {
+    editedBytes += entries.bytes();
+    changes.written(apex, entries);
+  }
+
+  @Override
+  public long editedBytes() {
+    return editedBytes;
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,30 @@ class LargeZoneFilesTest {
     assertThatThrownBy(save::run).isInstanceOf(NoSuchElementException.class);
     shard.release();
     assertHolds(files, 1);
+  }
+
+  @Test
+  void recordsThatAreReadOnceFreeEachShardInTurn() {
+    Shard first = ((TableZone) tables.snapshot().get(APEX)).table().layout().shard(0);
+    first.retain();
+    List<Boolean> kept = new ArrayList<>();
+    List<Rr> read = new ArrayList<>();
+    try (HeldRecords held = new HeldRecords(tables.snapshot().get(APEX))) {
+      tables.remove(APEX);
+      assertThat(tables.snapshot().get(APEX)).isNull();
+      held.forEach(
+          batch -> {
+            for (int tries = 0; !kept.isEmpty() && tries < 100 && first.isShared(); tries++) {
+              System.gc();
+              LockSupport.parkNanos(20_000_000);
+            }
+            kept.add(first.isShared());
+            read.addAll(batch.toList());
+          });
+    }
+    first.release();
+    assertThat(kept).startsWith(true, false);
+    assertThat(read.size()).isEqualTo(SavedZones.OWN_FILE_NAMES + 1);
   }
 
   @Test

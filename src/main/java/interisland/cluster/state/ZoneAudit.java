@@ -5,14 +5,15 @@ import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
-import interisland.zone.journal.Ledger;
-import java.util.Arrays;
+import interisland.zone.journal.DigestCheck;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -34,6 +35,34 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   /** The pause, as a multiple of the time that a check took. */
   private static final int REST = 200;
 
+  /** Edits are a drain while they write this much within {@link #CALM_NANOS}. */
+  private static final long DRAIN_BYTES = 1 << 20;
+
+  private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Edits may never end, so a check waits only about as long as replacing every name takes. */
+  private static final long MOST_WAIT_NANOS_A_NAME = 50_000;
+
+  /**
+   * A smaller zone is kept whole until the check ends, which is cheaper than keeping its shards.
+   */
+  private static final long LARGE_NAMES = 100_000;
+
+  /** One zone's part in a check. It keeps no view, and must be closed. */
+  private record Check(Name apex, boolean wasUnsound, BooleanSupplier passes, Runnable close) {
+    static Check of(Zone zone) {
+      boolean unsound = zone.info().unsound();
+      if (!zone.whole()) {
+        return new Check(zone.apex(), unsound, () -> true, () -> {});
+      }
+      if (zone.size() < LARGE_NAMES) {
+        return new Check(zone.apex(), unsound, () -> fits(zone), () -> {});
+      }
+      DigestCheck large = new DigestCheck(zone);
+      return new Check(zone.apex(), unsound, large::passes, large::close);
+    }
+  }
+
   /** The zones that have begun to fail, and those that pass again. */
   public record Finding(List<Name> failing, List<Name> passing) implements Command<Boolean> {}
 
@@ -51,6 +80,17 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   private boolean busy;
   private long dueNanos;
 
+  /** What edits had written when that last passed another {@link #DRAIN_BYTES}. */
+  private long editedBytes;
+
+  /** When the last drain will have been over for long enough. */
+  private long calmNanos;
+
+  /** When a check that is due began to wait for that. */
+  private @Nullable Long waitsSinceNanos;
+
+  private long mostWaitNanos;
+
   /** {@code released} hears of each zone that is shown again. */
   public ZoneAudit(IslandState state, Consumer<Name> released) {
     replica = state;
@@ -61,7 +101,9 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
 
   /** Whether a whole zone's records give the digest in its head. It reads them all. */
   public static boolean fits(Zone zone) {
-    return Arrays.equals(Ledger.Copy.of(zone).digest(), zone.head().digest());
+    try (DigestCheck check = new DigestCheck(zone)) {
+      return check.passes();
+    }
   }
 
   @Override
@@ -77,6 +119,7 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   @Override
   public void reload() {
     dueNanos = replica.loop().nanos();
+    calmNanos = dueNanos;
     suspects.clear();
     showAlarm(unsound(replica.zones().snapshot()));
   }
@@ -87,10 +130,15 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
     if (busy || start - dueNanos < (replica.isAlone() ? 0 : EXTRA_PAUSE_NANOS)) {
       return;
     }
+    if (waitsForCalm(start)) {
+      return;
+    }
     busy = true;
-    View now = view.get();
+    waitsSinceNanos = null;
+    List<View> unread = new ArrayList<>(List.of(view.get()));
     var _ =
-        CompletableFuture.supplyAsync(() -> check(now), replica.background())
+        CompletableFuture.supplyAsync(
+                () -> check(begin(unread.removeFirst())), replica.background())
             .thenComposeAsync(this::report, replica.loop())
             .whenCompleteAsync(
                 (_, _) -> {
@@ -104,14 +152,34 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
                 replica.loop());
   }
 
-  private static Finding check(View view) {
-    List<Zone> changed =
-        view.zones().all().stream()
-            .filter(zone -> zone.info().unsound() == (!zone.whole() || fits(zone)))
-            .toList();
+  /** A check in a drain takes a core from it, and keeps the old shards that it has yet to read. */
+  private boolean waitsForCalm(long now) {
+    if (now - calmNanos >= 0) {
+      return false;
+    }
+    if (waitsSinceNanos == null) {
+      waitsSinceNanos = now;
+      mostWaitNanos =
+          MOST_WAIT_NANOS_A_NAME * view.get().zones().all().stream().mapToLong(Zone::size).sum();
+    }
+    return now - waitsSinceNanos < mostWaitNanos;
+  }
+
+  private static List<Check> begin(View view) {
+    return view.zones().all().stream().map(Check::of).toList();
+  }
+
+  private static Finding check(List<Check> checks) {
+    List<Check> changed;
+    try {
+      changed =
+          checks.stream().filter(zone -> zone.wasUnsound == zone.passes.getAsBoolean()).toList();
+    } finally {
+      checks.forEach(zone -> zone.close.run());
+    }
     return new Finding(
-        changed.stream().filter(zone -> !zone.info().unsound()).map(Zone::apex).toList(),
-        changed.stream().filter(zone -> zone.info().unsound()).map(Zone::apex).toList());
+        changed.stream().filter(zone -> !zone.wasUnsound).map(Check::apex).toList(),
+        changed.stream().filter(Check::wasUnsound).map(Check::apex).toList());
   }
 
   private CompletableFuture<Boolean> report(Finding finding) {
@@ -148,6 +216,10 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   /** A zone that has failed may since have been removed or replaced. */
   @Override
   public void finishEntry() {
+    if (replica.zones().editedBytes() - editedBytes >= DRAIN_BYTES) {
+      editedBytes = replica.zones().editedBytes();
+      calmNanos = replica.loop().nanos() + CALM_NANOS;
+    }
     if (!shown.isEmpty()) {
       Zones zones = replica.zones().snapshot();
       List<Name> left = shown.stream().filter(apex -> isUnsound(zones.get(apex))).toList();

@@ -13,6 +13,7 @@ import interisland.zone.Zone;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.function.Consumer;
 
 /**
  * Computes heads. The hashes run over records in their canonical form, never over a link encoding.
@@ -100,17 +101,24 @@ final class Heads {
   }
 
   byte[] digest(Zone zone) {
+    return digest(requireNonNull(zone.soa()), zone.recordsInAnyOrder()::forEach);
+  }
+
+  /** {@code batches} gives all of a zone's other records to a reader. */
+  byte[] digest(Rr soa, Consumer<Consumer<RecordBatch>> batches) {
     ByteBuffer sum = ByteBuffer.allocate(Sha256.BYTES);
-    addRecord(sum, requireNonNull(zone.soa()), 1);
-    for (RecordBatch records : zone.recordsInAnyOrder()) {
-      while (records.next()) {
-        scratch.clear();
-        records.write(scratch);
-        sha.update(scratch.array(), 0, scratch.size());
-        addHash(sum, 1);
-      }
-    }
+    addRecord(sum, soa, 1);
+    batches.accept(records -> addRecords(sum, records));
     return sum.array();
+  }
+
+  private void addRecords(ByteBuffer sum, RecordBatch records) {
+    while (records.next()) {
+      scratch.clear();
+      records.write(scratch);
+      sha.update(scratch.array(), 0, scratch.size());
+      addHash(sum, 1);
+    }
   }
 
   /** A zone's digest once one record has taken another's place. */
