@@ -160,7 +160,7 @@ public record Checkpoint(Path folder, Manifest manifest) {
   }
 
   /** Links one of its files into another folder, if it has that very file and it is sound. */
-  public boolean share(Manifest.File file, Path other) {
+  boolean share(Manifest.File file, Path other) {
     try {
       if (file.size() < LARGE_BYTES || !manifest.files().contains(file)) {
         return false;
@@ -175,7 +175,7 @@ public record Checkpoint(Path folder, Manifest manifest) {
     }
   }
 
-  private void check(Manifest.File file, boolean contents) {
+  void check(Manifest.File file, boolean contents) {
     Path path = folder.resolve(file.path());
     try {
       if (!Files.exists(path)
@@ -194,7 +194,7 @@ public record Checkpoint(Path folder, Manifest manifest) {
     writeManifest(disk);
   }
 
-  private void writeManifest(Disk disk) {
+  void writeManifest(Disk disk) {
     try (Stream<Path> all = Files.walk(folder)) {
       disk.sync(Files.write(folder.resolve(MANIFEST), manifest.encode()));
       all.filter(Files::isDirectory).forEach(disk::sync);

@@ -185,6 +185,24 @@ public final class DataFolder {
     disk.sync(path);
   }
 
+  /** Where a peer's checkpoint is copied to. A start keeps it, so that the copy can go on. */
+  public Path incoming() {
+    return scratch.resolve("incoming-checkpoint");
+  }
+
+  /** The room that {@link #incoming} takes, which the next copy uses or frees. */
+  public long incomingBytes() {
+    try (Stream<Path> all = Files.walk(incoming())) {
+      long bytes = 0;
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        bytes += Files.size(file);
+      }
+      return bytes;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
   /** Removes what an earlier process left unfinished. */
   public void clearScratch() {
     Folders.delete(scratch);
@@ -202,6 +220,15 @@ public final class DataFolder {
       folder = scratch.resolve(purpose + "-" + scratchNames.incrementAndGet());
     } while (Files.exists(folder));
     return Folders.create(folder);
+  }
+
+  /** As {@link #discard}, for what is left of a copy. The next may begin at once. */
+  public void discardIncoming(Executor background) {
+    if (Files.exists(incoming())) {
+      Path bin = newScratch("old");
+      Folders.move(incoming(), bin.resolve("checkpoint"));
+      discard(bin, background);
+    }
   }
 
   /** Deletes a scratch folder in the background, or else leaves it to the next start. */

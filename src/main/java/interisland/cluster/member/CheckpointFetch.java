@@ -2,201 +2,176 @@ package interisland.cluster.member;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.MalformedException;
 import interisland.base.store.Folders;
 import interisland.cluster.folder.Checkpoint;
+import interisland.cluster.folder.DataFolder;
+import interisland.cluster.folder.IncomingCheckpoint;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Incarnation;
-import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies one checkpoint from a peer into scratch, several chunks at a time. The raft loop owns it.
+ * One attempt to get a peer's checkpoint. The raft loop owns it.
  *
  * <p>A refill first has a majority of the voters learn the new folder's name. So every majority has
  * a node that refuses the member's earlier folders. Only then does it ask for a fresh checkpoint,
  * which therefore holds all that those folders ever helped to save, however long any step stalls.
  */
 final class CheckpointFetch {
-  static final int CHUNK_BYTES = 256 << 10;
+  /** Whoever began the attempt. It hears of exactly one end. */
+  interface Owner {
+    /** Greets the peers at once. */
+    void greet();
 
-  /** The most chunks that are asked for and not yet written. */
-  static final int WINDOW_CHUNKS = 8;
+    /** Who is to give a refill its checkpoint, which is about as large as the leader's. */
+    Member giver(Member leader, Manifest leaders, List<Member> voters);
 
-  /** The disk works while the rest arrives, and leaves the last sync little to do. */
-  private static final int SYNC_BYTES = 16 << 20;
+    /** Only a refill has a name for a new folder. */
+    void copied(Checkpoint copy, @Nullable Incarnation name);
 
-  private static final int MAX_SILENT_TICKS = 20;
+    /** {@code gained} says whether the next attempt has less to copy from the same source. */
+    void failed(Member source, String why, boolean gained);
+  }
 
   /** Why a fetch ends that ran out of patience. */
   static final String SILENT = "it stopped sending";
 
+  private static final int MAX_SILENT_TICKS = 20;
+
+  /** Well within a {@link CheckpointSender}'s lease. */
+  private static final int RENEWAL_TICKS = 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetch.class);
 
-  private final Member source;
+  private final Member first;
+  private final PeerMessage.Fetch firstRequest;
   private final int patienceTicks;
-  private final Path folder;
+  private final DataFolder data;
   private final Environment environment;
   private final Peers peers;
-  private final Runnable greet;
-  private final BiConsumer<Checkpoint, @Nullable Incarnation> copied;
-  private final Consumer<String> failed;
-  private final Supplier<Checkpoint> own;
-  private final Set<Manifest.File> shared = ConcurrentHashMap.newKeySet();
+  private final Owner owner;
+  private Member source;
   private PeerMessage.Fetch request;
   private @Nullable Incarnation name;
-  private @Nullable Manifest manifest;
-  private boolean awaitsVoters;
-  private final Set<PeerMessage.Read> awaited = new LinkedHashSet<>();
-  private int nextFile;
-  private long nextOffset;
-  private int working;
-  private @Nullable String failure;
+
+  /** What was offered with the barrier, while the voters have yet to learn the name. */
+  private @Nullable Manifest naming;
+
+  private @Nullable CheckpointCopy copy;
+  private int ticks;
   private int silentTicks;
   private int absentTicks;
 
-  /**
-   * Ends with a verified, durable copy or with a reason, and never while a file is being written.
-   *
-   * @param patienceTicks how long a source that has lost the lead may take to make its offer
-   * @param greet greets the peers at once
-   * @param copied is also given the name of a refill's new folder
-   */
+  /** {@code patienceTicks} is how long a source that does not lead may take to make its offer. */
   CheckpointFetch(
       Member source,
       PeerMessage.Fetch request,
       int patienceTicks,
-      Path folder,
-      Supplier<Checkpoint> own,
+      DataFolder data,
       Environment environment,
       Peers peers,
-      Runnable greet,
-      BiConsumer<Checkpoint, @Nullable Incarnation> copied,
-      Consumer<String> failed) {
-    this.greet = greet;
-    this.copied = copied;
-    this.failed = failed;
+      Owner owner) {
     this.source = source;
     this.request = request;
     this.patienceTicks = patienceTicks;
-    this.folder = folder;
+    this.data = data;
     this.environment = environment;
     this.peers = peers;
-    this.own = own;
+    this.owner = owner;
+    first = source;
+    firstRequest = request;
+    Folders.create(data.incoming());
     peers.send(source, request);
   }
 
   void offered(PeerMessage.Offer offer) {
-    if (offer.transfer() != request.transfer() || manifest != null) {
+    if (offer.transfer() != request.transfer() || naming != null || copy != null) {
       return;
     }
-    manifest = offer.manifest();
-    if (manifest.bytes() > environment.disk().freeBytes()) {
+    Manifest manifest = offer.manifest();
+    silentTicks = 0;
+    if (manifest.bytes() > environment.disk().freeBytes() + data.incomingBytes()) {
       fail("this disk has no room for its " + (manifest.bytes() >> 20) + " MiB");
     } else if (request.want() == PeerMessage.Want.BARRIER) {
-      silentTicks = 0;
-      awaitsVoters = true;
+      naming = manifest;
       name = Incarnation.first(offer.reached(), request.transfer());
       peers.beginRefill(manifest.cluster(), name);
-      greet.run();
+      owner.greet();
     } else {
-      copy(manifest);
+      copy =
+          new CheckpointCopy(
+              request.transfer(),
+              new IncomingCheckpoint(data, manifest),
+              environment,
+              message -> peers.send(source, message),
+              whole -> owner.copied(whole, name),
+              why -> owner.failed(source, why, requireNonNull(copy).hasGained()));
     }
   }
 
   /** A peer's greeting has come. */
   void greeted() {
-    if (awaitsVoters && failure == null && isNameKnown(requireNonNull(manifest).mark())) {
-      awaitsVoters = false;
-      manifest = null;
+    Manifest offered = naming;
+    if (offered == null) {
+      return;
+    }
+    List<Member> voters = peers.newestVoters(offered.mark().position(), offered.mark().voters());
+    if (peers.majorityKnows(requireNonNull(name), voters)) {
+      naming = null;
       silentTicks = 0;
+      source = owner.giver(first, offered, voters);
+      if (!source.equals(first)) {
+        LOG.info("{} is to give the checkpoint", source.name());
+      }
       request = new PeerMessage.Fetch(request.transfer() + 1, PeerMessage.Want.FRESH);
       peers.send(source, request);
     }
   }
 
-  private boolean isNameKnown(Mark offered) {
-    return peers.majorityKnows(
-        requireNonNull(name), peers.newestVoters(offered.position(), offered.voters()));
-  }
-
-  private void copy(Manifest contents) {
-    silentTicks = 0;
-    LOG.info(
-        "copying the checkpoint at {}, of {} MiB",
-        contents.mark().position(),
-        contents.bytes() >> 20);
-    inBackground(() -> share(contents), () -> advance(contents));
-  }
-
-  /** A file that this node has already is not fetched. */
-  private void share(Manifest contents) {
-    try {
-      Checkpoint had = own.get();
-      contents.files().stream().filter(file -> had.share(file, folder)).forEach(shared::add);
-    } catch (UncheckedIOException | MalformedException _) {
-      // This node has no checkpoint to share files with.
-    }
-  }
-
   void received(PeerMessage.Chunk chunk) {
-    PeerMessage.Read read = chunk.of();
-    Manifest contents = manifest;
-    if (contents == null || !awaited.remove(read)) {
-      return;
+    if (copy != null && copy.received(chunk)) {
+      silentTicks = 0;
     }
-    silentTicks = 0;
-    Path file = folder.resolve(contents.files().get(read.file()).path());
-    inBackground(
-        () -> {
-          write(file, read.offset(), chunk.bytes());
-          if ((read.offset() + CHUNK_BYTES) % SYNC_BYTES == 0
-              || chunk.bytes().length < CHUNK_BYTES) {
-            environment.disk().sync(file);
-          }
-        },
-        () -> advance(contents));
+  }
+
+  /** Returns whether this answers one of the copy's probes. */
+  boolean echoed(long nonce) {
+    return copy != null && copy.echoed(nonce);
   }
 
   /** Asks again, or gives up on a source that is gone. */
   void tick() {
     absentTicks = peers.running().containsKey(source) ? 0 : absentTicks + 1;
-    if (manifest == null) {
+    if (++ticks % RENEWAL_TICKS == 0 && !source.equals(first)) {
+      // The leader's pin keeps the log that this node will need next.
+      peers.send(first, firstRequest);
+    }
+    if (naming != null) {
+      if (++silentTicks >= MAX_SILENT_TICKS) {
+        fail("too few members have heard of the refill");
+      }
+    } else if (copy == null) {
       // Writing a fresh checkpoint may take the source any time, and each new fetch needs another.
       silentTicks = isBestSource() ? 0 : silentTicks + 1;
-      if (isOverdue(patienceTicks)) {
+      boolean chosen = !source.equals(first) && absentTicks == 0;
+      if (isOverdue(chosen ? Math.max(patienceTicks, MAX_SILENT_TICKS) : patienceTicks)) {
         fail(SILENT);
       } else {
         peers.send(source, request);
       }
-    } else if (awaitsVoters) {
-      if (++silentTicks >= MAX_SILENT_TICKS) {
-        fail("too few members have heard of the refill");
-      }
-    } else if (!awaited.isEmpty()) {
+    } else if (copy.isWaiting()) {
       silentTicks++;
       if (isOverdue(Math.max(patienceTicks, MAX_SILENT_TICKS))) {
         fail(SILENT);
       } else if (silentTicks > 1) {
-        awaited.forEach(read -> peers.send(source, read));
+        copy.askAgain();
       }
     }
   }
@@ -211,79 +186,11 @@ final class CheckpointFetch {
     return silentTicks >= limitTicks || absentTicks > MAX_SILENT_TICKS;
   }
 
-  private void advance(Manifest contents) {
-    while (nextFile < contents.files().size() && awaited.size() + working < WINDOW_CHUNKS) {
-      if (shared.contains(contents.files().get(nextFile))) {
-        nextFile++;
-        continue;
-      }
-      PeerMessage.Read read = new PeerMessage.Read(request.transfer(), nextFile, nextOffset);
-      awaited.add(read);
-      peers.send(source, read);
-      nextOffset += CHUNK_BYTES;
-      if (nextOffset >= contents.files().get(nextFile).size()) {
-        nextFile++;
-        nextOffset = 0;
-      }
-    }
-    if (awaited.isEmpty() && working == 0) {
-      Checkpoint copy = new Checkpoint(folder, contents);
-      inBackground(() -> copy.adopt(environment.disk()), () -> copied.accept(copy, name));
-    }
-  }
-
   private void fail(String why) {
-    failure = why;
-    awaited.clear();
-    if (working == 0) {
-      failed.accept(why);
-    }
-  }
-
-  private void inBackground(Runnable work, Runnable then) {
-    working++;
-    environment
-        .background()
-        .execute(
-            () -> {
-              try {
-                work.run();
-                worked(then);
-              } catch (UncheckedIOException | MalformedException e) {
-                worked(
-                    () -> {
-                      if (e instanceof MalformedException) {
-                        peers.send(source, new PeerMessage.Unsound(request.transfer()));
-                      }
-                      fail(String.valueOf(e.getMessage()));
-                    });
-              }
-            });
-  }
-
-  private void worked(Runnable then) {
-    environment
-        .raft()
-        .execute(
-            () -> {
-              working--;
-              if (failure == null) {
-                then.run();
-              } else {
-                fail(failure);
-              }
-            });
-  }
-
-  private static void write(Path file, long offset, byte[] bytes) {
-    Folders.create(requireNonNull(file.getParent()));
-    try (FileChannel out =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-        out.write(rest, offset + rest.position());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (copy != null) {
+      copy.fail(why);
+    } else {
+      owner.failed(source, why, false);
     }
   }
 }

@@ -107,7 +107,7 @@ final class CheckpointSender {
     Transfer transfer = use(from, read.transfer());
     if (transfer == null
         || transfer.pin == null
-        || transfer.reading >= CheckpointFetch.WINDOW_CHUNKS
+        || transfer.reading >= CheckpointCopy.WINDOW_CHUNKS
         || read.file() >= transfer.pin.manifest().files().size()) {
       return;
     }
@@ -117,7 +117,11 @@ final class CheckpointSender {
     }
     Path path = transfer.pin.folder().resolve(file.path());
     transfer.reading++;
-    int length = (int) Math.min(CheckpointFetch.CHUNK_BYTES, file.size() - read.offset());
+    int length =
+        (int)
+            Math.min(
+                Math.min(CheckpointCopy.MOST_CHUNK_BYTES, read.length()),
+                file.size() - read.offset());
     environment
         .background()
         .execute(
@@ -131,7 +135,10 @@ final class CheckpointSender {
                     .execute(
                         () -> {
                           transfer.reading--;
-                          peers.send(from, new PeerMessage.Chunk(read, bytes));
+                          peers.send(
+                              from,
+                              new PeerMessage.Chunk(
+                                  read.transfer(), read.file(), read.offset(), bytes));
                         });
               } catch (IOException e) {
                 environment.raft().execute(() -> unsound(from, read.transfer()));

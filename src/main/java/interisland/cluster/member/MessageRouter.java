@@ -77,6 +77,7 @@ record MessageRouter(
       case PeerMessage.Formats theirs -> formats.heard(from, theirs);
       case PeerMessage.Offer offer -> refills.offered(offer);
       case PeerMessage.Chunk chunk -> catchUp.received(chunk);
+      case PeerMessage.Present(long nonce) when catchUp.echoed(nonce) -> {}
       case PeerMessage.ChangeRefused refusal -> changes.refused(refusal);
       case PeerMessage.Noted reply -> changes.noted(reply, standing.voters(driver));
       case PeerMessage.AskApplied ask ->

@@ -172,7 +172,7 @@ final class Participant
             environment, peers, this::pin, () -> applier().undisputedBarrier(), this::scrub);
     changes =
         new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
-    catchUp = new CatchUp(data, environment, peers, this::report, this::install);
+    catchUp = new CatchUp(data, policy, environment, peers, this::report, this::install);
     standing = new StatusReporter(self, environment, peers, checkpoints);
     alarms = environment.alarms();
     Provenance provenance = new Provenance(data);
@@ -275,7 +275,7 @@ final class Participant
   }
 
   void start() {
-    guarded(data::clearScratch);
+    guarded(() -> data.clearScratchBut(data.incoming()));
     new PeerInbox(self, environment, peers, this::guarded, router::handle).listen(this::hungUp);
     guarded(this::tick);
     environment.raft().repeat(TICK_MS, () -> guarded(this::tick));

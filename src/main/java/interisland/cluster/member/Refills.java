@@ -87,6 +87,9 @@ record Refills(
 
   /** Asks to be refilled, if the node waits for that, has consent and knows of a leader. */
   void recover() {
+    if (node.condition() != Condition.RECOVERING) {
+      catchUp.notNeeded();
+    }
     Member source = node.condition() == Condition.RECOVERING ? peers.claimedLeader() : null;
     if (source != null && peers.mayRefill(standing.voters(node.raft()))) {
       catchUp.from(source, new PeerMessage.Fetch(random.nextLong(), PeerMessage.Want.BARRIER));

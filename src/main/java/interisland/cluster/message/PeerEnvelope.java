@@ -81,8 +81,18 @@ public record PeerEnvelope(
                   .u64(offer.transfer())
                   .sized(offer.manifest().encode())
                   .varint(offer.reached());
-          case PeerMessage.Read read -> write(out.u8('D'), read);
-          case PeerMessage.Chunk chunk -> write(out.u8('C'), chunk.of()).sized(chunk.bytes());
+          case PeerMessage.Read read ->
+              out.u8('D')
+                  .u64(read.transfer())
+                  .varint(read.file())
+                  .varint(read.offset())
+                  .varint(read.length());
+          case PeerMessage.Chunk chunk ->
+              out.u8('C')
+                  .u64(chunk.transfer())
+                  .varint(chunk.file())
+                  .varint(chunk.offset())
+                  .sized(chunk.bytes());
           case PeerMessage.Unsound unsound -> out.u8('U').u64(unsound.transfer());
           case PeerMessage.Change change ->
               Members.write(
@@ -138,7 +148,8 @@ public record PeerEnvelope(
       case 'F' -> new PeerMessage.Fetch(in.u64(), WANTS.get(in.count(WANTS.size() - 1)));
       case 'O' -> offer(in.u64(), Manifest.decode(in.sized()), in);
       case 'D' -> read(in);
-      case 'C' -> new PeerMessage.Chunk(read(in), in.sized());
+      case 'C' ->
+          new PeerMessage.Chunk(in.u64(), in.count(Integer.MAX_VALUE), in.varint(), in.sized());
       case 'U' -> new PeerMessage.Unsound(in.u64());
       case 'M' ->
           new PeerMessage.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
@@ -232,12 +243,12 @@ public record PeerEnvelope(
     return alarms;
   }
 
-  private static ByteWriter write(ByteWriter out, PeerMessage.Read read) {
-    return out.u64(read.transfer()).varint(read.file()).varint(read.offset());
-  }
-
   private static PeerMessage.Read read(ByteReader in) {
-    return new PeerMessage.Read(in.u64(), in.count(Integer.MAX_VALUE), in.varint());
+    return new PeerMessage.Read(
+        in.u64(),
+        in.count(Integer.MAX_VALUE),
+        in.varint(),
+        in.remaining() > 0 ? in.count(Integer.MAX_VALUE) : Integer.MAX_VALUE);
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {

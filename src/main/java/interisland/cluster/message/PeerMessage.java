@@ -102,9 +102,14 @@ public sealed interface PeerMessage {
   /** {@code reached} is the position of the checkpoint, or of the barrier if that is later. */
   record Offer(long transfer, Manifest manifest, long reached) implements PeerMessage {}
 
-  record Read(long transfer, int file, long offset) implements PeerMessage {}
+  /** Asks for at most {@code length} bytes. Version 0.6 sends and heeds no length. */
+  record Read(long transfer, int file, long offset, int length) implements PeerMessage {}
 
-  record Chunk(Read of, byte[] bytes) implements PeerMessage {}
+  record Chunk(long transfer, int file, long offset, byte[] bytes) implements PeerMessage {
+    public boolean answers(Read read) {
+      return read.transfer == transfer && read.file == file && read.offset == offset;
+    }
+  }
 
   /** What was sent does not match its manifest. */
   record Unsound(long transfer) implements PeerMessage {}
@@ -128,7 +133,9 @@ public sealed interface PeerMessage {
 
   record CurrentVoters(long request, List<Member> voters) implements PeerMessage {}
 
-  /** The leader asks who is running, before it changes the members. */
+  /**
+   * The leader asks who is running, before it changes the members. A copier times its source so.
+   */
   record RollCall(long nonce) implements PeerMessage {}
 
   record Present(long nonce) implements PeerMessage {}

@@ -123,13 +123,18 @@ public final class Peers {
     return hello != null && hello.condition() != Condition.RECOVERING && knows(member, incarnation);
   }
 
-  /** Whether a majority of the voters, without this node, durably know it as this folder. */
+  /**
+   * Whether the leader and a majority of the voters, without this node, durably know it as this
+   * folder.
+   */
   public boolean majorityKnows(Incarnation folder, List<Member> voters) {
-    return voters.stream()
-            .filter(running()::containsKey)
-            .filter(voter -> knows(voter, folder))
-            .count()
-        > voters.size() / 2;
+    Member leader = claimedLeader();
+    return (leader == null || knows(leader, folder))
+        && voters.stream()
+                .filter(running()::containsKey)
+                .filter(voter -> knows(voter, folder))
+                .count()
+            > voters.size() / 2;
   }
 
   private boolean knows(Member peer, Incarnation folder) {

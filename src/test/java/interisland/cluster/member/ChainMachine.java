@@ -63,6 +63,9 @@ public final class ChainMachine implements ReplicatedMachine {
   /** Machines with other rules get another state from the same command. */
   int rules;
 
+  /** How many more files its checkpoints have. */
+  int ballast;
+
   private long changedBytes;
 
   public ChainMachine(Store store, Witness witness) {
@@ -128,6 +131,9 @@ public final class ChainMachine implements ReplicatedMachine {
     return () -> {
       try {
         Files.write(folder.resolve(FILE), saved);
+        for (int i = 0; i < ballast; i++) {
+          Files.write(folder.resolve("ballast-" + i), command(i, 1000));
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
