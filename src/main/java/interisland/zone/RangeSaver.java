@@ -31,7 +31,12 @@ final class RangeSaver {
    * Ranges are renewed, the most outdated first, while the changes that a load must apply pass this
    * share of the zone. A smaller share makes a load quicker, and an edit dearer.
    */
-  private static final int BACKLOG_DIVISOR = 3;
+  private static final int BACKLOG_DIVISOR = 4;
+
+  /**
+   * A range is renewed at once if this share of its slots, or about half its names, has changed.
+   */
+  private static final int CHANGED_SLOTS_DIVISOR = 3;
 
   /** A file of changes below this share of the zone goes into the next, so that files stay few. */
   private static final int SMALL_FILE_DIVISOR = 128;
@@ -150,7 +155,7 @@ final class RangeSaver {
 
   /** Gives up on a range of which much has changed, or that has forgotten what. */
   private void findChanges(Plan plan, long earlier) {
-    long room = plan.shards.stream().mapToLong(Shard::slots).sum() / BACKLOG_DIVISOR;
+    long room = plan.shards.stream().mapToLong(Shard::slots).sum() / CHANGED_SLOTS_DIVISOR;
     for (Shard shard : plan.shards) {
       BitSet slots = PackedChanges.between(shard, earlier, table.version);
       if (slots == null || (room -= slots.cardinality()) < 0) {
