@@ -47,7 +47,7 @@ class CheckpointScheduleTest {
     List<CheckpointSchedule> all =
         IntStream.range(0, 5).mapToObj(member -> schedule(member, "zones", 1)).toList();
     for (int due = 0; due <= 5; due++) {
-      replayMs = 101 + 20 * due;
+      replayMs = 101 + 20L * due;
       assertThat(all).filteredOn(each -> each.isDue(2, true, false)).hasSize(due);
     }
   }
