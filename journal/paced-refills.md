@@ -1,0 +1,52 @@
+# A refill that leaves room for lookups
+
+## The problem
+
+On separate machines a refill of 2.8 GB took one to four minutes. It kept 2 MB in flight, which filled the queue of a network that lookups and the fence share. Clients retried after 20 ms, and their retries kept that queue full: 99.6% were late until the load ended.
+Each failure began the copy from nothing, and its source was the leader, which has the most other work.
+
+## The pace
+
+| option | verdict |
+|---|---|
+| A rate in the config | No default suits both a LAN and a tunnel. |
+| A smaller window | One chunk of 256 KiB is already 10 ms of a link of 200 Mbit/s, and one at a time is slow on a long path. |
+| Slow down when the source's fence rounds do | It is the very thing to protect. But a source with no lookups has no rounds, and the queue may be on the copier's side. Not built. |
+| Time the chunks | They also wait for two disks and two pools of background threads. |
+| **Time a small probe on the chunks' connection** | Chosen. It is the roll call that every version answers. |
+
+The rate grows by a fifth for each prompt probe. Three in a row that are 3 ms slower than the quickest cut it to 0.7 of what the copy had reached. One late probe is not enough, as a busy machine delays many. A chunk is a millisecond's worth, from 32 to 256 KiB.
+With one rate of growth, a tenth, `CopyPaceTest`'s model of a 100 Mbit/s link had over 10 ms of queue for 26% of the time. So the rate creeps once it is near the last that was too high.
+
+Three gateways ran in a network namespace whose loopback was limited by `tbf`. One was refilled with 82 MiB, while a client asked the leader every 10 ms. The machine was crowded.
+
+| link | build | the copy, s | a lookup's median, ms | over 20 ms |
+|---|---|---|---|---|
+| 200 Mbit/s | before | 3.8, 3.9 | 19, 22 | 41%, 61% |
+| | paced | 4.2, 4.4 | 1.8, 2.1 | 1%, 1% |
+| 800 Mbit/s | before | 1.2 | 6.1 | 2% |
+| | paced | 1.3 | 2.1 | 0% |
+| no limit | before | 0.7, 0.8, 0.9 | 1.3 to 2.1 | 0% |
+| | paced | **1.0, 1.1, 1.8, 2.3** | 1.4 to 2.0 | 0% |
+
+So it costs time where the copier's own cores are the queue, as in a process that has just started.
+
+The rate never falls below 8 MB/s, so that a noisy machine is still refilled. On a slower network the copy fills the queue as before.
+
+## The source
+
+A checkpoint of over 32 MiB comes from a follower that has caught up, doubts nothing and has room. A smaller one is over before it matters, and stays with the leader.
+The leader still gives the position that [names the folder](bugs/stalled-refill-forgets-saved-update.md#the-name-comes-first). The copier keeps that request alive, since its pin keeps the log that comes next.
+A follower that gives nothing is left for the next, and the last for the leader.
+
+We had meant to copy the follower's existing checkpoint first, and a fresh one after it. Now that [a checkpoint costs what changed](checkpoints-by-change.md), the fresh one is there within a second, so one copy is enough.
+
+## Going on
+
+Each file is checked as it ends, where all were read again at the end. After a failure or a restart, the copier keeps those that the next manifest lists too. Members' files differ, so it goes back to the same source while that gains something.
+Nothing is trusted but the checksum, so there is no record of progress to damage.
+
+## Not built: answering before the history has come
+
+History is about 45% of a checkpoint, and lookups need none of it. But a member without it may not vote, or it could be the only holder of a state that it lacks. One that does not vote is sent no entries, and so cannot be current.
+That needs learners in the log, and a store whose reads can wait for a file. The order of the files gains nothing without those.
