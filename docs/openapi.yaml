@@ -962,7 +962,51 @@ paths:
                         name: {type: string}
                         zone: {type: string}
                         verdict: {type: string}
+                        weeks: {type: integer, description: "In how many weeks after its first the name was used."}
                         used: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names/pinned:
+    get:
+      summary: List the names that were preloaded for good, a page at a time
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, required: true, schema: {type: string}, description: "The names at and below this one."}
+        - {name: from, in: query, schema: {type: string}, description: "The last page's next. A page may be empty."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: {type: [string, "null"]}
+                  names:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, state: {enum: [held, awaited, missing]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/names/missed:
+    get:
+      summary: List the names of tickets, a page at a time
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: under, in: query, required: true, schema: {type: string}, description: "The names at and below this one."}
+        - {name: since_s, in: query, schema: {type: integer}, description: "Leave out tickets that were answered longer ago."}
+        - {name: from, in: query, schema: {type: string}, description: "The last page's next. A page may be empty."}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: {type: [string, "null"]}
+                  names:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, requester: {type: string}, pending: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/names/pending:
     get:
@@ -1071,9 +1115,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/preload:
     post:
-      summary: Fetch names without tickets
+      summary: Fetch names without tickets, and hold them until they are dropped
       x-access: island-admin
       security: [{token: []}]
+      parameters:
+        - {name: for_now, in: query, schema: {type: boolean}, description: "Let them go when unused."}
       requestBody:
         description: "Up to 10,000 names."
         content:
@@ -1295,6 +1341,8 @@ components:
         zones: {type: array, items: {$ref: "#/components/schemas/ZoneStatus"}}
         tickets_open: {type: integer}
         requests_sent: {type: integer}
+        pinned_names: {type: integer}
+        lookups: {type: object, additionalProperties: {type: integer}, description: "This gateway's, since it started: own, whole, fetched and missed."}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         cluster: {$ref: "#/components/schemas/Cluster"}
         feeds: {type: object}

@@ -112,7 +112,19 @@ export function showTiles(status, plan) {
           `names requested so far: ${count(status.requests_sent)}`,
         )
       : unknown("Open tickets"),
+    tile("Hit rate", "", ...hitRate(status.lookups)),
   );
+}
+
+/** Only names that are held on demand can miss, so only they count. */
+function hitRate({ fetched = 0, missed = 0 } = {}) {
+  const all = fetched + missed;
+  return all
+    ? [
+        `${Math.floor((1000 * fetched) / all) / 10}%`,
+        `${count(fetched)} fetched, ${count(missed)} missed on this node`,
+      ]
+    : ["None", "no lookup of a name held on demand yet"];
 }
 
 /** When the other islands can next be reached. */

@@ -136,7 +136,7 @@ class AlarmsTest {
     var way = new WayOut(vault.parent(), Servers.RESOLVER, World.DAY, 300, 99, List.of(Type.A));
     order("mars", new OutsideCommand.Open(way));
     world.run(10_000);
-    order("earth", new OutsideCommand.Preload(List.of(www)));
+    order("earth", new OutsideCommand.Preload(List.of(www), false));
     world.run(10_000);
     assertThat(gateway("earth").fence().latest().zones().get(vault.parent()).size()).isOne();
     Path backup;

@@ -160,7 +160,7 @@ final class ForkedZones implements Story {
   private void preload(Replica replica) {
     Name name = kept(replica.apex);
     zones.write(origin, replica.apex, zones.newAddress(name), () -> {});
-    zones.order(replica.site, new OutsideCommand.Preload(List.of(name)));
+    zones.order(replica.site, new OutsideCommand.Preload(List.of(name), false));
   }
 
   private static Name kept(Name apex) {

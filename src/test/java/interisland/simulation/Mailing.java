@@ -1,6 +1,7 @@
 package interisland.simulation;
 
 import interisland.dns.Name;
+import interisland.external.resolver.OutsideCommand;
 import interisland.replication.partial.wire.Related;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Hosts ask for the top of an SPF tree that is far too large and keeps changing, and may be sent no
  * more of it than their allowance. Once the faults are over they ask for a small mail domain, whose
- * every name must come with the first.
+ * every name must come with the first. Operators pin another, which no host asks for, and which
+ * must be held in the end.
  */
 final class Mailing implements Story {
   private static final int TREE = 150;
@@ -45,6 +47,9 @@ final class Mailing implements Story {
     if (hasZone()) {
       String edit = policy("_" + (1 + zones.random.nextInt(8)), anyNode(), anyNode());
       zones.write(home, apex, RecordText.parse(edit), () -> {});
+      Site site = zones.pick(zones.world.sites());
+      var pin = new OutsideCommand.Preload(List.of(name("sos")), true);
+      zones.desk(site).ifPresent(machine -> zones.order(machine, pin, () -> {}));
     }
   }
 
@@ -70,7 +75,21 @@ final class Mailing implements Story {
         }
       }
     }
-    return owed;
+    return owed.or(this::owedToPins);
+  }
+
+  /** A restore may have undone the order, so the island's own list counts. */
+  private Optional<String> owedToPins() {
+    for (Site site : zones.world.sites()) {
+      Machine machine = site.voters().getFirst();
+      for (String label : List.of("sos", "pager")) {
+        if (machine.gateway().island().partials().pinnedNames() > 0
+            && SideZones.lookUp(machine, name(label)).status() == Answer.Status.MISS) {
+          return Optional.of(Invariant.PIN_STAYS + ": " + machine + " lacks " + name(label));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private boolean hasZone() {
@@ -79,6 +98,7 @@ final class Mailing implements Story {
     }
     List<String> records = new ArrayList<>();
     records.add(name("corp") + " 300 IN MX 10 " + name("mx"));
+    records.add(name("sos") + " 300 IN SRV 0 0 1 " + name("pager"));
     records.add(policy("corp", "_outer"));
     records.add(policy("_outer", "_inner"));
     for (int node = 1; node < TREE; node++) {

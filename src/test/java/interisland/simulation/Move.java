@@ -142,7 +142,7 @@ final class Move implements Story {
   private void preload() {
     List<Name> names =
         IntStream.range(0, HELD_NAMES).mapToObj(i -> Workload.below("h" + i, apex)).toList();
-    zones.order(zones.pick(sites), new OutsideCommand.Preload(names));
+    zones.order(zones.pick(sites), new OutsideCommand.Preload(names, false));
   }
 
   @Override

@@ -57,7 +57,7 @@ final class Overriding implements Story {
       var way = new WayOut(apex, Servers.RESOLVER, World.DAY, 5, 99, List.of());
       zones.order(home, new OutsideCommand.Open(way));
     } else if (zone.verdict(name) == null) {
-      zones.order(home, new OutsideCommand.Preload(List.of(name)));
+      zones.order(home, new OutsideCommand.Preload(List.of(name), false));
     }
     return zone != null && zone.verdict(name) != null;
   }

@@ -111,7 +111,8 @@ final class SideZones {
             + " "
             + switch (command) {
               case OwnZoneCommand.Add add -> "adds " + add.apex();
-              case OutsideCommand.Preload(var names) -> "preloads " + names.size() + " names";
+              case OutsideCommand.Preload(var names, var _) ->
+                  "preloads " + names.size() + " names";
               default -> command;
             };
     referee.note(what);

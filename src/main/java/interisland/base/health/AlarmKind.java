@@ -133,6 +133,9 @@ public enum AlarmKind {
   MISSES_UNANSWERED(
       "An origin has answered no outstanding name in three planned round trips",
       "Read the origin's alarms, and check the links to it"),
+  PINNED_MISSING(
+      "A preloaded name is neither held nor on its way. It is asked for again each day",
+      "See why with `lookup NAME --explain`. Mend that and repeat the `preload`, or give `names drop NAME`"),
   NEW_EPOCH(
       "An origin was restored or rebuilt. Its zones are served as they were",
       "[Adopt it](../guide/runbooks.md#another-island-was-restored), at hubs first"),

@@ -164,7 +164,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     }
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     return replica
-        .propose(new OutsideCommand.Preload(List.of(name)))
+        .propose(new OutsideCommand.Preload(List.of(name), false))
         .thenRunAsync(
             () -> awaitFirstLook(source.apex(), name, FIRST_LOOK_MS, done), replica.loop())
         .thenCompose(_ -> done);
@@ -357,7 +357,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       case OutsideCommand.Open open -> open(open.way());
       case OutsideCommand.Close close -> close(close.apex());
       case OutsideCommand.Preload preload -> {
-        return preload(preload.names());
+        return preload(preload.names(), preload.pinned());
       }
       case OutsideCommand.Used(Name apex, List<Name> names) -> {
         uses.noteReported(names);
@@ -548,7 +548,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     return zone;
   }
 
-  private OutsideCommand.Preloaded preload(List<Name> names) {
+  private OutsideCommand.Preloaded preload(List<Name> names, boolean pinned) {
     var result = new OutsideCommand.Preloaded(new ArrayList<>(), new ArrayList<>());
     for (Name name : names) {
       Answer answer = partials.lookUp(name, Type.A);
@@ -562,6 +562,10 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       } else if (answer.status() == Answer.Status.REFUSED
           || answer.status() == Answer.Status.AWAITS_RESUME) {
         result.refused().add(name);
+      }
+      // A name under nobody's suffix is a mistake in the list.
+      if (pinned && answer.status() != Answer.Status.REFUSED) {
+        partials.keepForGood(name);
       }
     }
     return result;

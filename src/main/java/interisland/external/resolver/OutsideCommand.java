@@ -16,8 +16,12 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** Removes a way out and its zone. */
   record Close(Name apex) implements OutsideCommand {}
 
-  /** Fetches names as a miss would, but with no tickets. It gives a {@link Preloaded}. */
-  record Preload(List<Name> names) implements OutsideCommand {}
+  /**
+   * Fetches names as a miss would, but with no tickets. It gives a {@link Preloaded}.
+   *
+   * @param pinned whether they stay until they are dropped, though unused
+   */
+  record Preload(List<Name> names, boolean pinned) implements OutsideCommand {}
 
   /** The names of a preload that are not yet held, or never will be. */
   record Preloaded(List<Name> pending, List<Name> refused) {}

@@ -8,10 +8,12 @@ import interisland.dns.Rr;
 import interisland.dns.access.Right;
 import interisland.node.gateway.Island;
 import interisland.replication.partial.HeldNames;
+import interisland.replication.partial.PinnedNames;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
+import interisland.ticket.MissedNames;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's orders about single names: those held on demand, and overrides. */
 public final class NameRoutes implements RouteGroup {
-  private record Row(Name name, Name zone, String verdict, String used) {}
+  private record Row(Name name, Name zone, String verdict, String used, long weeks) {}
 
   /** A longer list of records is streamed. */
   private static final int MAX_HELD_RECORDS = 100;
@@ -44,6 +46,8 @@ public final class NameRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get("/v1/admin/names", this::list, "under", "absent", "from");
+    router.get("/v1/admin/names/pinned", this::pinned, "under", "from");
+    router.get("/v1/admin/names/missed", this::missed, "under", "since_s", "from");
     router.post("/v1/admin/names/drop", this::drop, "under", "absent");
     router.get("/v1/admin/overrides", this::overrides);
     router.post("/v1/admin/overrides/set", this::override, "name");
@@ -70,12 +74,33 @@ public final class NameRoutes implements RouteGroup {
         held.name().name(),
         held.name().apex(),
         held.kind() == null ? "unknown" : held.kind().name().toLowerCase(Locale.ROOT),
-        Instant.ofEpochSecond((island.state().clock().now() - ago) / 1000).toString());
+        Instant.ofEpochSecond((island.state().clock().now() - ago) / 1000).toString(),
+        held.weeks());
+  }
+
+  private void pinned(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Name under = Name.of(call.required("under"));
+    Name from = call.parameter("from").map(Name::of).orElse(under);
+    call.json(200, orders.read(() -> PinnedNames.read(island.partials(), under, from)));
+  }
+
+  private void missed(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Name under = Name.of(call.required("under"));
+    long now = island.state().clock().elapsed();
+    long since =
+        call.parameter("since_s").isEmpty() ? 0 : now - 1000 * Math.min(call.count("since_s"), now);
+    String from = call.parameter("from").orElse(null);
+    var _ = Call.await(island.tickets().catchUp());
+    call.json(200, orders.read(() -> MissedNames.read(island.tickets(), under, since, from)));
   }
 
   private void drop(Call call) throws IOException {
     HeldNames choice = choice(call);
     var _ = orders.give(new TicketCommand.Unpin());
+    // A pin would bring its names back meanwhile, and a reply may leave new wishes.
+    dropWishes(choice);
     long dropped = 0;
     String next = null;
     do {
@@ -86,10 +111,14 @@ public final class NameRoutes implements RouteGroup {
       dropped += names.size();
       next = some.next();
     } while (next != null);
+    dropWishes(choice);
+    call.json(200, Map.of("dropped", dropped));
+  }
+
+  private void dropWishes(HeldNames choice) {
     for (boolean more = !choice.onlyAbsent(); more; ) {
       more = orders.give(new PartialCommand.DropWishes(choice.under()));
     }
-    call.json(200, Map.of("dropped", dropped));
   }
 
   private void override(Call call) throws IOException {

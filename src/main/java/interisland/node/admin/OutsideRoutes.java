@@ -52,7 +52,7 @@ public final class OutsideRoutes implements RouteGroup {
         "max_names",
         "types");
     router.post("/v1/admin/resolvers/remove", this::close, "zone");
-    router.post("/v1/admin/preload", this::preload);
+    router.post("/v1/admin/preload", this::preload, "for_now");
   }
 
   private void open(Call call) throws IOException {
@@ -130,7 +130,9 @@ public final class OutsideRoutes implements RouteGroup {
     List<String> refused = new ArrayList<>();
     for (int from = 0; from < names.size(); from += NAMES_A_COMMAND) {
       List<Name> some = names.subList(from, Math.min(names.size(), from + NAMES_A_COMMAND));
-      var result = (OutsideCommand.Preloaded) orders.give(new OutsideCommand.Preload(some));
+      var result =
+          (OutsideCommand.Preloaded)
+              orders.give(new OutsideCommand.Preload(some, !call.flag("for_now")));
       result.pending().forEach(name -> pending.add(name.toString()));
       result.refused().forEach(name -> refused.add(name.toString()));
     }

@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.wire.Related;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
  *     ticket at once. Set it where a round trip takes under two seconds. See
  *     journal/waiting-for-replies.md
  * @param relatedNames how many names one miss may bring along
+ * @param keepUnusedDays for how long a fetched name stays without being used
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
@@ -58,12 +60,15 @@ public record GatewayConfig(
     Duration waitForReply,
     boolean keepCopies,
     int relatedNames,
+    int keepUnusedDays,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
 
   /** Hosts give up on a server after five seconds. */
   public static final int MAX_WAIT_FOR_REPLY_S = 4;
+
+  private static final int MAX_UNUSED_DAYS = 36_500;
 
   /** The PEM files of the HTTP server's certificate chain and private key. */
   public record Tls(Path certificate, Path key) {}
@@ -110,6 +115,9 @@ public record GatewayConfig(
         top.optional("related_names")
             .map(v -> v.count(0, Related.MOST_ALLOWANCE))
             .orElse(Related.DEFAULT_ALLOWANCE),
+        top.optional("keep_unused_days")
+            .map(v -> v.count(Holdings.IDLE_DAYS, MAX_UNUSED_DAYS))
+            .orElse(Holdings.IDLE_DAYS),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
   }

@@ -30,8 +30,9 @@ public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
    *
    * @param kind null if its zone is gone
    * @param usedAt in elapsed time, and up to a week early
+   * @param weeks see {@link Holding}
    */
-  public record Held(HeldName name, Verdict.@Nullable Kind kind, long usedAt) {}
+  public record Held(HeldName name, Verdict.@Nullable Kind kind, long usedAt, long weeks) {}
 
   /** A page, which may be empty, and where the next starts, or null after the last. */
   public record Some(List<Held> names, @Nullable String next) {}
@@ -54,7 +55,7 @@ public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
 
       boolean listed = zone == null || zone.whole() || kind != null;
       if (listed && (!onlyAbsent || kind == Verdict.Kind.ABSENT)) {
-        names.add(new Held(held, kind, holding.usedAt()));
+        names.add(new Held(held, kind, holding.usedAt(), holding.weeks()));
       }
     }
     return new Some(names, next == null ? null : HexFormat.of().formatHex(skipOthers(next)));

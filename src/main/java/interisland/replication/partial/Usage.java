@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.zone.lookup.Hits;
 import interisland.zone.lookup.Uses;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +34,17 @@ public final class Usage implements Uses {
   private volatile Marks marks = blank(1);
   private final AtomicBoolean news = new AtomicBoolean();
   private final AtomicBoolean recentNews = new AtomicBoolean();
+
+  private final Hits hits;
+
+  public Usage(Hits hits) {
+    this.hits = hits;
+  }
+
+  @Override
+  public Hits hits() {
+    return hits;
+  }
 
   @Override
   public void accept(long hash) {

@@ -17,27 +17,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Goes slowly through the held names. Every node reports those that it saw used, as soon as there
  * are new ones, since a restart forgets them. Once a mission day the leader also names those that
- * nobody has used. The state loop owns it.
+ * nobody has used and no pin needs. The state loop owns it.
  */
 final class UsageReview {
-  static final long PAUSE_MS = 100;
+  private static final long PAUSE_MS = 100;
   private static final int NAMES_AT_ONCE = 500;
 
   private final StateContext replica;
   private final Usage usage;
+  private final PinWalk pinned;
+
+  /** From this node's config. It counts while the node leads. */
+  volatile long keepUnusedMs = Holdings.IDLE_MS;
+
   private long startedAt;
   private Usage.@Nullable Marks marks;
   private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
-  UsageReview(StateContext replica, Usage usage) {
+  UsageReview(StateContext replica, Usage usage, PinWalk pinned) {
+    this.pinned = pinned;
     this.replica = replica;
     this.usage = usage;
+  }
+
+  void start() {
     startedAt = replica.clock().elapsed();
+    replica.loop().repeat(PAUSE_MS, this::step);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // tomorrow's review makes up for a lost one
-  void step() {
+  private void step() {
+    pinned.step();
     long now = replica.clock().elapsed();
     ReplicatedLog.Role role = replica.log().role();
     if (role == ReplicatedLog.Role.CATCHING_UP) {
@@ -63,7 +74,10 @@ final class UsageReview {
         if (holding.isUseNews(now)) {
           used.add(holding.held());
         }
-      } else if (daily && unusedMs > Holdings.IDLE_MS && role == ReplicatedLog.Role.LEADER) {
+      } else if (daily
+          && unusedMs > keepUnusedMs
+          && role == ReplicatedLog.Role.LEADER
+          && !pinned.keeps(holding.held().name())) {
         idle.add(holding.held());
       }
     }

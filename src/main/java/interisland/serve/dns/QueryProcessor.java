@@ -5,6 +5,7 @@ import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
 import interisland.ticket.Host;
 import interisland.ticket.TicketIssuer;
+import interisland.zone.lookup.Hits;
 import interisland.zone.lookup.Query;
 import interisland.zone.lookup.Responder;
 import interisland.zone.lookup.Uses;
@@ -18,10 +19,13 @@ import org.xbill.DNS.Rcode;
 /** One thread's writer of replies, which counts what it writes. Each reply replaces the last. */
 final class QueryProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
+  private static final Hits.Held[] HELD = Hits.Held.values();
 
   final Responder responder;
   private final SearchLists searchLists;
   private final Counters counters;
+  private final Hits hits;
+  private final int[] held = new int[HELD.length];
 
   /** The commonest event is added up here, and handed over once a batch. */
   private int answered;
@@ -37,6 +41,7 @@ final class QueryProcessor {
         new Responder(used, query -> asker != null && searchLists.withholds(query, asker.get()));
     this.searchLists = searchLists;
     this.counters = counters;
+    hits = used.hits();
   }
 
   /**
@@ -84,8 +89,14 @@ final class QueryProcessor {
               ? responder.respondQuickly(view.zones(), query, now)
               : responder.respond(view.zones(), query, now);
       switch (outcome) {
-        case ANSWERED -> answered++;
-        case STALE -> counters.add(Counters.Event.STALE, 1);
+        case ANSWERED -> {
+          answered++;
+          count(responder.held());
+        }
+        case STALE -> {
+          counters.add(Counters.Event.STALE, 1);
+          count(responder.held());
+        }
         case REFUSED -> counters.add(Counters.Event.REFUSED, 1);
         case ERROR -> counters.add(Counters.Event.ERROR, 1);
         case MISS, COSTLY -> {
@@ -109,6 +120,7 @@ final class QueryProcessor {
 
   void pending(Query query, TicketIssuer.Pending ticket) {
     counters.add(Counters.Event.PENDING, 1);
+    count(Hits.Held.MISSED);
     responder.pending(query, ticket.id(), ticket.expectedAt());
   }
 
@@ -128,6 +140,7 @@ final class QueryProcessor {
 
   void noTicket(Query query, String reason) {
     counters.add(Counters.Event.NO_TICKET, 1);
+    count(Hits.Held.MISSED);
     responder.fail(query, Rcode.SERVFAIL, ExtendedErrorCodeOption.OTHER, reason);
   }
 
@@ -156,7 +169,18 @@ final class QueryProcessor {
     rcodes[rcode(responder.bytes())]++;
   }
 
+  @SuppressWarnings("EnumOrdinal")
+  private void count(Hits.Held kind) {
+    held[kind.ordinal()]++;
+  }
+
   void flushCounts() {
+    for (int kind = 0; kind < held.length; kind++) {
+      if (held[kind] != 0) {
+        hits.add(HELD[kind], held[kind]);
+        held[kind] = 0;
+      }
+    }
     for (int rcode = 0; rcode < rcodes.length; rcode++) {
       if (rcodes[rcode] != 0) {
         counters.addReplies(rcode, rcodes[rcode]);

@@ -17,6 +17,7 @@ import interisland.zone.Zones;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.Hits;
 import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Uses;
 import java.io.IOException;
@@ -78,6 +79,7 @@ public final class LookupRoutes implements RouteGroup {
     Requester requester = requester(call);
     Answer answer = answer(call, Call.awaitUntimed(views.read()).zones(), question);
     ObjectNode body = Json.MAPPER.createObjectNode();
+    count(answer);
     if (question.isMissedBy(answer, replica.island())) {
       TicketIssuer.Pending pending =
           Call.await(desk.issue(requester, question.name(), question.type(), question.confirm()));
@@ -91,6 +93,15 @@ public final class LookupRoutes implements RouteGroup {
       }
     }
     call.json(answer.status() == Answer.Status.REFUSED ? 404 : 200, AnswerJson.fill(body, answer));
+  }
+
+  private void count(Answer answer) {
+    Hits hits = usage.hits();
+    if (answer.status() == Answer.Status.MISS) {
+      hits.add(Hits.Held.MISSED, 1);
+    } else if (answer.status() != Answer.Status.REFUSED) {
+      hits.add(hits.of(answer.zones().stream().map(Answer.Source::zone).toList()), 1);
+    }
   }
 
   private void ticket(Call call) throws IOException {

@@ -113,6 +113,8 @@ public final class StatusRoutes implements RouteGroup {
     body.put("zones", view.map(this::zones).orElse(List.of()));
     body.put("tickets_open", tickets.open());
     body.put("requests_sent", partials.requestsSent());
+    body.put("lookups", partials.usage().hits().counts());
+    body.put("pinned_names", partials.pinnedNames());
     extras.status(call.isOperator()).forEach(body::putIfAbsent);
     call.json(200, body);
   }
@@ -135,6 +137,15 @@ public final class StatusRoutes implements RouteGroup {
     metrics.gauge("tickets_open", "The island's pending tickets.", tickets.open());
     metrics.counter("tickets_issued", "Tickets issued by the island.", tickets.issued());
     metrics.counter("requests_sent", "Names requested by the island.", partials.requestsSent());
+    metrics.gauge("pinned_names", "Names preloaded for good.", partials.pinnedNames());
+    partials
+        .usage()
+        .hits()
+        .counts()
+        .forEach(
+            (held, count) ->
+                metrics.counter(
+                    "lookups", "Lookups by how their names were held.", count, "held", held));
     metrics.counter("related_names", "Related names sent unasked.", partials.relatedNames());
     view.ifPresent(shown -> addZones(metrics, zones(shown)));
     extras.metrics(metrics);

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** {@code interisland preload}. */
 @Command(
     name = "preload",
-    description = "Fetch a list of names now, so that they are held in a blackout.")
+    description = "Fetch a list of names now, and hold them until `names drop`.")
 final class PreloadCommand extends Order {
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final int SHOWN = 5;
@@ -35,6 +35,9 @@ final class PreloadCommand extends Order {
       paramLabel = "SECONDS",
       description = "Wait this long for all to be held.")
   private long waitS;
+
+  @Option(names = "--for-now", description = "Let the names go when unused, as a miss's names do.")
+  private boolean forNow;
 
   @Override
   JsonNode send() throws IOException {
@@ -72,7 +75,7 @@ final class PreloadCommand extends Order {
       byte[] body =
           Json.MAPPER.writeValueAsBytes(
               names.subList(from, Math.min(names.size(), from + OutsideRoutes.MAX_PRELOAD_NAMES)));
-      JsonNode reply = upload(out -> out.write(body), "preload");
+      JsonNode reply = upload(out -> out.write(body), "preload", "for_now", forNow ? true : null);
       reply.path("pending").forEach(name -> pending.add(name.asString()));
       reply.path("refused").forEach(name -> refused.add(name.asString()));
     }

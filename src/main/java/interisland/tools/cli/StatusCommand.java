@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -203,7 +204,21 @@ final class StatusCommand implements Callable<Integer> {
                 node.path("island").asString(),
                 Wording.count(node.path("tickets_open").asLong(0), "ticket"),
                 Wording.count(node.path("requests_sent").asLong(0), "name"))
+        + hitRate(node.path("lookups"))
         + (node.path("sites").size() > 1 ? "\n" + SiteCommands.summary(node.path("sites")) : "");
+  }
+
+  private static String hitRate(JsonNode lookups) {
+    long fetched = lookups.path("fetched").asLong(0);
+    long missed = lookups.path("missed").asLong(0);
+    return fetched + missed == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "\nLookups of names held on demand, since this gateway started: %d fetched, %d missed, a hit rate of %.1f%%",
+            fetched,
+            missed,
+            Math.floor(1000.0 * fetched / (fetched + missed)) / 10);
   }
 
   private static String zones(JsonNode node) {

@@ -45,6 +45,8 @@ public final class Responder {
   private final Prefetcher prefetcher = new Prefetcher();
   private final Predicate<Query> followsFailure;
   private final Walk walk;
+  private final Hits hits;
+  private Hits.Held held = Hits.Held.OWN;
   private final ResponseWriter out;
   private @Nullable ProofPrefetcher proofPrefetcher;
   private long staleSeconds = -1;
@@ -63,6 +65,7 @@ public final class Responder {
   public Responder(Uses used, Predicate<Query> followsFailure) {
     this.followsFailure = followsFailure;
     walk = new Walk(used);
+    hits = used.hits();
     out = new ResponseWriter(walk.questionName());
   }
 
@@ -150,10 +153,16 @@ public final class Responder {
         failAsSearched(query);
         return Outcome.ERROR;
       }
+      held = hits.of(walk.zonesRead());
       return quickly && walk.hasCostlyProof() ? Outcome.COSTLY : reply(query, status);
     } finally {
       walk.release();
     }
+  }
+
+  /** How the names of the last answer were held. */
+  public Hits.Held held() {
+    return held;
   }
 
   /** Makes the reply to a query that a host's search list may have made from a failed one. */

@@ -8,4 +8,9 @@ public interface Uses {
 
   /** A name was read from a whole zone, where it may have been fetched before. */
   default void acceptInWhole(long hash) {}
+
+  /** Where clients' lookups are counted. */
+  default Hits hits() {
+    return Hits.UNREAD;
+  }
 }

@@ -1118,7 +1118,8 @@ class OutsideTest {
   void pastTheLimitTicketsAreAnsweredRefused() {
     open(1);
     earth.replica.await(
-        earth.replica.state.propose(new OutsideCommand.Preload(List.of(Name.of("www.earth.")))));
+        earth.replica.state.propose(
+            new OutsideCommand.Preload(List.of(Name.of("www.earth.")), false)));
     fetch(mars, "www.earth.");
     for (Island island : List.of(earth, mars)) {
       String ticket = island.ask("other.earth.");
@@ -1244,7 +1245,8 @@ class OutsideTest {
     open(2);
     publish("www.earth. 5 IN CNAME old.earth.", "old.earth. 5 IN A 10.0.0.1");
     earth.replica.await(
-        earth.replica.state.propose(new OutsideCommand.Preload(List.of(Name.of("www.earth.")))));
+        earth.replica.state.propose(
+            new OutsideCommand.Preload(List.of(Name.of("www.earth.")), false)));
     world.scheduler.runFor(15_000);
     publish(
         "www.earth. 5 IN CNAME new.earth.",

@@ -94,7 +94,7 @@ class MovedResolverTest {
           luna.suffixes.pause();
           luna.feeds.restored();
         });
-    luna.order(new OutsideCommand.Preload(List.of(name)));
+    luna.order(new OutsideCommand.Preload(List.of(name), false));
     ask(name);
     assertThat(atMars(name)).isEqualTo(Status.MISS);
     luna.order(new Resume(List.of(), List.of(), true)); // Earth is not heard
@@ -115,7 +115,7 @@ class MovedResolverTest {
   }
 
   private void requireOnlyTheOpenName() {
-    luna.order(new OutsideCommand.Preload(List.of(SECRET, OPEN)));
+    luna.order(new OutsideCommand.Preload(List.of(SECRET, OPEN), false));
     ask(SECRET, OPEN);
     assertThat(atMars(SECRET)).isEqualTo(Status.NXDOMAIN);
     assertThat(atMars(OPEN)).isEqualTo(Status.OK);

@@ -41,7 +41,7 @@ class PreloadedNamesTest {
     mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.")));
     sea.awaitEqual("earth.", earth, mars);
     for (int repeat = 0; repeat < 2; repeat++) {
-      mars.order(new OutsideCommand.Preload(List.of(HOST, ABSENT, Name.of("host1.mars."))));
+      mars.order(new OutsideCommand.Preload(List.of(HOST, ABSENT, Name.of("host1.mars.")), false));
     }
     assertThat(partials.names()).isEqualTo(2);
   }

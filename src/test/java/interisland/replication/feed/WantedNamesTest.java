@@ -385,7 +385,7 @@ class WantedNamesTest {
   }
 
   private void preload(String... names) {
-    mars.order(new OutsideCommand.Preload(Stream.of(names).map(Name::of).toList()));
+    mars.order(new OutsideCommand.Preload(Stream.of(names).map(Name::of).toList(), false));
   }
 
   private void contact() {

@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Holdings {
   public static final long DAY_MS = 86_400_000;
 
-  /** Longer than an answered ticket is kept, so that answering a ticket pins its names. */
-  public static final long IDLE_MS = 45 * DAY_MS;
+  /**
+   * The least time for which an unused name stays. It is longer than an answered ticket is kept, so
+   * that a ticket does not outlive its names.
+   */
+  public static final int IDLE_DAYS = 45;
+
+  public static final long IDLE_MS = IDLE_DAYS * DAY_MS;
 
   /** A use this soon after the last one is not worth a write. */
   static final long GRAIN_MS = 7 * DAY_MS;
@@ -50,8 +55,12 @@ public final class Holdings {
     }
   }
 
-  /** One row. */
-  public record Holding(HeldName held, long usedAt, String origin, Stage stage) {
+  /**
+   * One row.
+   *
+   * @param weeks in how many weeks, after the one in which it came, a lookup has read the name
+   */
+  public record Holding(HeldName held, long usedAt, String origin, Stage stage, long weeks) {
     @SuppressWarnings("EnumOrdinal") // the order is the format
     public static Holding of(Page.Row row) {
       Name apex = Name.fromWire(row.key(), PREFIX.length);
@@ -67,13 +76,20 @@ public final class Holdings {
           new HeldName(apex, name),
           in.varint(),
           in.text(),
-          in.remaining() == 0 ? Stage.HELD : Stage.values()[in.u8()]);
+          in.remaining() == 0 ? Stage.HELD : Stage.values()[in.u8()],
+          in.remaining() == 0 ? 0 : in.varint());
     }
 
     @SuppressWarnings("EnumOrdinal") // the order is the format
     private byte[] value() {
       ByteWriter out = new ByteWriter().varint(usedAt).text(origin);
-      return (stage == Stage.HELD ? out : out.u8(stage.ordinal())).toBytes();
+      return (stage == Stage.HELD && weeks == 0 ? out : out.u8(stage.ordinal()).varint(weeks))
+          .toBytes();
+    }
+
+    /** Whether the name has been found idle, which a use would take back. */
+    public boolean isLeaving() {
+      return stage.isLeaving();
     }
 
     /** Whether no step has been taken to let go of the name, or it has been taken back. */
@@ -111,14 +127,25 @@ public final class Holdings {
       count.add(1);
     }
     Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
-    store.put(key(held), new Holding(held, now, origin, stage).value());
+    store.put(
+        key(held),
+        new Holding(held, now, origin, stage, before == null ? 0 : before.weeks).value());
     return stage == Stage.HELD;
   }
 
   void setStage(Holding holding, Stage stage) {
     store.put(
         key(holding.held),
-        new Holding(holding.held, holding.usedAt, holding.origin, stage).value());
+        new Holding(holding.held, holding.usedAt, holding.origin, stage, holding.weeks).value());
+  }
+
+  /** Counts a week of use, unless the name's last use is too recent. */
+  public void countUse(HeldName held, long now) {
+    Holding row = get(held);
+    if (row != null && row.isUseNews(now)) {
+      store.put(
+          key(held), new Holding(held, row.usedAt, row.origin, row.stage, row.weeks + 1).value());
+    }
   }
 
   /** Visits the rows of those names that have one. Neighbours are read in one scan. */
