@@ -1,6 +1,7 @@
 package interisland.cluster.raft;
 
 import interisland.cluster.log.Member;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
@@ -10,6 +11,7 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteResponse;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class Elections {
   private final RaftState state;
   private final RaftClock clock;
   private final Timer timer;
+  private final SlowVoters slow;
   private final BooleanSupplier returning;
   private final Member self;
   private @Nullable Member formerLeader;
@@ -65,12 +68,14 @@ final class Elections {
   /** Since when peers have refused this node's pre-votes for a leader that it does not hear. */
   private long outheardSince = NEVER;
 
-  Elections(RaftNodeImpl node, RaftClock clock, Timer timer, BooleanSupplier returning) {
+  Elections(
+      RaftNodeImpl node, RaftClock clock, SlowVoters slow, Timer timer, BooleanSupplier returning) {
     this.returning = returning;
     this.node = node;
     this.state = node.state();
     this.clock = clock;
     this.timer = timer;
+    this.slow = slow;
     self = RaftModels.member(state.localEndpoint());
   }
 
@@ -132,14 +137,17 @@ final class Elections {
    * Hears of each message that arrives, and says whether it shows that the others go on under a
    * leader whom this node cannot hear. A pre-vote that is refused for a short log has a later term.
    */
-  boolean showsCut(RaftMessage message) {
+  boolean showsCut(Member sender, RaftMessage message) {
     if (state.leader() != null) {
       outheardSince = NEVER;
     } else if (message instanceof PreVoteResponse response
         && !response.isGranted()
         && response.getTerm() == state.term()) {
       outheardSince = Math.min(outheardSince, clock.millis());
-      return clock.millis() - outheardSince >= OUTHEARD_MILLIS;
+      // A voter with a slow disk is slow both to send heartbeats and to miss them.
+      return slow.isSlow(sender)
+          ? !slow.isInTime(sender, outheardSince)
+          : clock.millis() - outheardSince >= OUTHEARD_MILLIS;
     }
     return false;
   }
@@ -151,7 +159,8 @@ final class Elections {
 
   /**
    * Whether this node leads, and should go on though a majority may be silent. That is so if the
-   * followers that it has heard lately are too few to elect another.
+   * followers that it has heard lately are too few to elect another, or if slow disks explain the
+   * silence.
    */
   boolean outlastsStall() {
     LeaderState leading = state.leaderState();
@@ -163,7 +172,27 @@ final class Elections {
             .map(leading::getFollowerState)
             .filter(follower -> clock.millis() - follower.responseTimestamp() < STALL_MILLIS)
             .count();
-    return mayLead() && lately > 0 && lately == state.leaderElectionQuorumSize() - 1;
+    int needed = state.leaderElectionQuorumSize() - 1;
+    return mayLead() && ((lately > 0 && lately == needed) || awaitsSlowFollowers(leading, needed));
+  }
+
+  private boolean awaitsSlowFollowers(LeaderState leading, int needed) {
+    List<Member> inTime =
+        RaftModels.members(state.remoteVotingMembers()).stream()
+            .filter(
+                voter ->
+                    slow.isInTime(
+                        voter,
+                        leading.getFollowerState(RaftModels.endpoint(voter)).responseTimestamp()))
+            .toList();
+    return inTime.size() >= needed && inTime.stream().anyMatch(slow::isSlow);
+  }
+
+  /** Whether this node stands, and should not give its term up after so many timeouts. */
+  boolean awaitsSlowVote(int timeouts) {
+    return state.role() == RaftRole.CANDIDATE
+        && RaftModels.members(state.remoteVotingMembers()).stream()
+            .anyMatch(voter -> slow.mayYetVote(voter, state.term(), timeouts));
   }
 
   /**

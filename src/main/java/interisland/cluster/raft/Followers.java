@@ -30,8 +30,10 @@ final class Followers {
   private static final int SLOWER = 4;
   private static final int FAR_ENTRIES = 64;
 
-  /** Fewer entries say too little of a disk. */
+  /** Fewer entries say too little of a disk, unless their syncs have taken this long together. */
   private static final int LEAST_ENTRIES = 8;
+
+  private static final long TELLING_MICROS = 1_000_000;
 
   private final Map<Member, Heard> heard = new HashMap<>();
   private int doubts;
@@ -78,7 +80,8 @@ final class Followers {
     }
     doubtedSince = doubts == 0 ? now : doubtedSince;
     doubts = Math.clamp(doubts + (best == null ? -1L : 1L), 0, LEAST_ENTRIES);
-    if (doubts < LEAST_ENTRIES || now - doubtedSince < PATIENCE_NANOS) {
+    boolean proven = doubts == LEAST_ENTRIES || doubts * own.syncMicros() >= TELLING_MICROS;
+    if (!proven || now - doubtedSince < PATIENCE_NANOS) {
       return null;
     }
     doubts = 0;

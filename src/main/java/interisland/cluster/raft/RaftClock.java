@@ -54,7 +54,20 @@ public final class RaftClock extends Clock {
             syncNanos[0],
             Math.min(syncNanos[1], syncNanos[2]),
             Math.max(syncNanos[1], syncNanos[2]));
-    speed = SPEED / Math.clamp(usualSyncNanos / ORDINARY_SYNC_NANOS, 1, MAX_SLOWDOWN);
+    speed = SPEED / slowdown(usualSyncNanos);
+  }
+
+  boolean isDiskSlow() {
+    return speed < SPEED;
+  }
+
+  /** How many times as long as this clock allows a peer may take, if its syncs take this long. */
+  double stretchFor(long peersSyncNanos) {
+    return Math.max(1, slowdown(peersSyncNanos) / slowdown(usualSyncNanos));
+  }
+
+  private static double slowdown(long syncNanos) {
+    return Math.clamp(syncNanos / ORDINARY_SYNC_NANOS, 1, MAX_SLOWDOWN);
   }
 
   /** The median of the last three. */

@@ -33,7 +33,8 @@ public final class RaftCodec {
    *
    * @param hint in an append, the last position that the receiver has acknowledged; in a failure,
    *     the sender's commit position; in a success, how far the sender has applied
-   * @param syncMicros in a success, what the sender's syncs take
+   * @param syncMicros what the sender's syncs take. An append does not say, and 0.6 does only in a
+   *     success
    */
   public record Hinted(RaftMessage message, long hint, long syncMicros) {}
 
@@ -48,8 +49,7 @@ public final class RaftCodec {
           case AppendEntriesSuccessResponse success ->
               out.u8('S')
                   .varint(success.getLastLogIndex())
-                  .varint(success.getFlowControlSequenceNumber())
-                  .varint(hinted.syncMicros());
+                  .varint(success.getFlowControlSequenceNumber());
           case AppendEntriesFailureResponse failure ->
               out.u8('F')
                   .varint(failure.getExpectedNextIndex())
@@ -67,7 +67,8 @@ public final class RaftCodec {
           case VoteResponse response -> out.u8('v').u8(bit(response.isGranted()));
           default -> throw new IllegalArgumentException("unexpected " + message);
         };
-    return whole.finish();
+    return (message instanceof AppendEntriesRequest ? whole : whole.varint(hinted.syncMicros()))
+        .finish();
   }
 
   public static Hinted decode(Member sender, byte[] bytes) {
@@ -134,7 +135,7 @@ public final class RaftCodec {
                   .build();
           default -> throw new MalformedException("an unknown kind of Raft message");
         };
-    long syncMicros = message instanceof AppendEntriesSuccessResponse ? in.varint() : 0;
+    long syncMicros = in.remaining() > 0 ? in.varint() : 0;
     return new Hinted(message, hint, syncMicros);
   }
 

@@ -16,6 +16,7 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -133,9 +134,11 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
   private final Map<RaftEndpoint, Said> lastSaid = new HashMap<>();
   private final Followers followers = new Followers();
   private final OneWayCuts cuts;
+  private final SlowVoters slow;
 
   private long appliedByMajority = Long.MAX_VALUE;
   private @Nullable Runnable backoffRound;
+  private @Nullable Runnable newestAppend;
   private boolean fatal;
   private boolean inStep;
   private boolean stopped;
@@ -147,6 +150,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
     this.owner = owner;
     random = new Random(seed);
     cuts = new OneWayCuts(loop.nanos());
+    slow = new SlowVoters(clock, silenceMillis());
     storage = new RaftStorage(log, loop, clock);
     node =
         (RaftNodeImpl)
@@ -170,6 +174,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
         new Elections(
             node,
             clock,
+            slow,
             (delayMs, task) -> loop.schedule(delayMs, () -> step(task)),
             owner::isReturning);
   }
@@ -251,11 +256,37 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
   public void receive(Member sender, byte[] bytes) {
     RaftCodec.Hinted hinted = RaftCodec.decode(sender, bytes);
+    slow.heard(sender, hinted.message(), hinted.syncMicros());
+    if (hinted.message() instanceof AppendEntriesRequest
+        && sender.equals(leader())
+        && clock.isDiskSlow()) {
+      takeUnlessOvertaken(() -> take(sender, hinted));
+    } else {
+      take(sender, hinted);
+    }
+  }
+
+  /**
+   * A leader repeats an append, with any new entries, until it is answered. A slow disk that synced
+   * each would fall ever further behind, so of those that have queued only the last is taken.
+   */
+  private void takeUnlessOvertaken(Runnable append) {
+    newestAppend = append;
+    loop.execute(
+        () -> {
+          if (append.equals(newestAppend) && !stopped) {
+            newestAppend = null;
+            append.run();
+          }
+        });
+  }
+
+  private void take(Member sender, RaftCodec.Hinted hinted) {
     RaftMessage message = hinted.message();
     if (sender.equals(leader())) {
       cuts.heardLeader(loop.nanos());
     }
-    if (elections.showsCut(message)) {
+    if (elections.showsCut(sender, message)) {
       owner.cutOff();
     }
     if (message instanceof AppendEntriesRequest
@@ -350,7 +381,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
           long hint = sent instanceof AppendEntriesSuccessResponse ? own.applied() : committed();
           if (sent instanceof AppendEntriesRequest) {
             hint = state.leaderState().getFollowerState(target).matchIndex();
-          } else {
+          } else if (!isPreVote(sent)) {
             storage.flush();
           }
           if (storage.failure() == null) {
@@ -399,7 +430,19 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
       return;
     }
     long millis = clock.realMillis(Elections.delay(task, unit.toMillis(delay)));
-    loop.schedule(millis + random.nextLong(millis / 3 + 1), () -> step(task));
+    awaitTimer(task, millis + random.nextLong(millis / 3 + 1), 1);
+  }
+
+  private void awaitTimer(Runnable task, long millis, int timeouts) {
+    loop.schedule(
+        millis,
+        () -> {
+          if (task instanceof LeaderElectionTimeoutTask && elections.awaitsSlowVote(timeouts)) {
+            awaitTimer(task, millis, timeouts + 1);
+          } else {
+            step(task);
+          }
+        });
   }
 
   /** MicroRaft's own task has a leader step down as soon as a majority is silent. */

@@ -2,6 +2,7 @@ package interisland.node.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import interisland.base.log.QueuedLog;
 import interisland.base.udp.Exec;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.ReplicatedMachine;
@@ -49,6 +50,7 @@ public enum Launcher {
 
   /** Runs a command line in this process's place. It returns only by throwing. */
   public void handOver(String... arguments) throws IOException {
+    QueuedLog.finish();
     Exec.replaceWith(command(arguments));
   }
 

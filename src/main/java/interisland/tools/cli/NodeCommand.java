@@ -1,6 +1,7 @@
 package interisland.tools.cli;
 
 import interisland.base.health.Refusal;
+import interisland.base.log.QueuedLog;
 import interisland.node.Founder;
 import interisland.node.GatewayProcess;
 import interisland.node.config.Addresses;
@@ -58,6 +59,7 @@ final class NodeCommand implements Callable<Integer> {
     if (owner.isPresent()) {
       return Main.handOverTo(owner.get());
     }
+    QueuedLog.install();
     config
         .unaddressedNeighbours()
         .forEach(name -> LOG.warn("[neighbours] has no address for {}", name));
@@ -72,6 +74,8 @@ final class NodeCommand implements Callable<Integer> {
           "cannot listen: %s. Is the node running already, or is one of these not for it to use? %s"
               .formatted(e.getMessage(), ports(config)),
           e);
+    } finally {
+      QueuedLog.finish();
     }
     return 0;
   }

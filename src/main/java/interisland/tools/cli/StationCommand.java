@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.base.log.QueuedLog;
 import interisland.node.Station;
 import interisland.node.config.Addresses;
 import java.io.IOException;
@@ -42,6 +43,7 @@ final class StationCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<InetSocketAddress> all = gateways.stream().map(Addresses::parse).toList();
     try (var station = new Station(Addresses.parse(listen), Addresses.parse(neighbour), all)) {
+      QueuedLog.install();
       LOG.info("the station on {} joins {} to {}", listen, neighbour, gateways);
       station.run();
     }

@@ -41,6 +41,7 @@ public final class MemoryDisk implements Disk {
   private boolean fillsAtOpen;
   private int failingOpenings;
   private long freeBytes = 1L << 40;
+  private Runnable beforeSync = () -> {};
 
   /**
    * Loses some unsynced writes of each store, the contents of unsynced files of checkpoints and of
@@ -195,8 +196,14 @@ public final class MemoryDisk implements Disk {
     return freeBytes;
   }
 
+  /** Runs this at each sync of a file or a store, to make it take time. */
+  public void onSync(Runnable wait) {
+    beforeSync = wait;
+  }
+
   @Override
   public void sync(Path path) {
+    beforeSync.run();
     needRoom();
     if (spoilsFetched && path.toString().contains("/incoming-") && Files.isRegularFile(path)) {
       write(path, new byte[0]);
@@ -306,6 +313,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void sync() {
+      beforeSync.run();
       writable().sync();
     }
 

@@ -21,19 +21,21 @@ public final class Scheduler {
   private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private long nanos;
   private long order;
+  private Host running;
 
   /** The loop of one simulated process, which can be paused or killed. */
   public final class Host implements Loop {
     private final List<Runnable> held = new ArrayList<>();
     private boolean paused;
     private boolean dead;
+    private long busyUntil;
     private boolean metered;
     private long cpuNanos;
     private long longestNanos;
 
     @Override
     public long nanos() {
-      return nanos;
+      return Math.max(nanos, busyUntil);
     }
 
     @Override
@@ -48,7 +50,8 @@ public final class Scheduler {
 
     public void scheduleNanos(long delay, Runnable task) {
       if (!dead) {
-        tasks.add(new Task(nanos + delay, order++, this, task));
+        tasks.add(
+            new Task((running == null ? nanos : running.nanos()) + delay, order++, this, task));
       }
     }
 
@@ -94,6 +97,13 @@ public final class Scheduler {
     return new Host();
   }
 
+  /** The running task waits for so long, as for a disk. Its host does nothing else meanwhile. */
+  public void spend(long millis) {
+    if (running != null) {
+      running.busyUntil = running.nanos() + millis * 1_000_000;
+    }
+  }
+
   public int waitingTasks() {
     return tasks.size();
   }
@@ -118,12 +128,25 @@ public final class Scheduler {
       nanos = task.at();
       if (task.owner().paused) {
         task.owner().held.add(task.work());
-      } else if (!task.owner().dead && task.owner().metered) {
-        task.owner().runMetered(task.work());
+      } else if (task.owner().busyUntil > nanos) {
+        tasks.add(new Task(task.owner().busyUntil, task.order(), task.owner(), task.work()));
       } else if (!task.owner().dead) {
-        task.work().run();
+        run(task);
       }
     }
     return true;
+  }
+
+  private void run(Task task) {
+    running = task.owner();
+    try {
+      if (task.owner().metered) {
+        task.owner().runMetered(task.work());
+      } else {
+        task.work().run();
+      }
+    } finally {
+      running = null;
+    }
   }
 }

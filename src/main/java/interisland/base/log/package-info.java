@@ -1,0 +1,2 @@
+/** A log that holds no thread up. */
+package interisland.base.log;
