@@ -60,6 +60,7 @@ public final class Fence implements Views {
   private final Reads reads;
   private final Reads voterReads;
   private final Passing passing;
+  private final Passing passingMisses;
   private final DatagramPacker answers;
   private long announced;
   private boolean recheckSet;
@@ -83,14 +84,16 @@ public final class Fence implements Views {
     this.votersChannel = ~beatChannel;
     this.reads = new Reads(register, register::mayAnswer, loop, network, random.nextLong());
     this.voterReads = new Reads(register, register::reachesQuorum, loop, network, votersChannel);
-    this.passing =
-        new Passing(
-            register,
-            loop,
-            new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire),
-            random.nextLong());
+    long passingChannel = random.nextLong();
+    this.passing = newPassing(passingChannel, true);
+    this.passingMisses = newPassing(~passingChannel, false);
     this.answers = new DatagramPacker(FenceMessage.Kind.ANSWERS, loop, network, wire);
     loop.soon(BEAT_MS, this::beatOn);
+  }
+
+  private Passing newPassing(long channel, boolean inOrder) {
+    var queries = new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire);
+    return new Passing(register, loop, queries, channel, inOrder);
   }
 
   /** Takes each new view, in order, from the state loop. */
@@ -220,6 +223,7 @@ public final class Fence implements Views {
         } else if (peer != null && beats - message.number() <= 2) {
           register.compare(peer, message.position());
           peer.replied();
+          peer.answeredPing(message.number(), loop.nanos());
         }
       }
       case QUERIES -> {
@@ -227,7 +231,12 @@ public final class Fence implements Views {
           loop.execute(() -> answerFor(peer, message));
         }
       }
-      case ANSWERS -> loop.execute(() -> passing.receive(message));
+      case ANSWERS ->
+          loop.execute(
+              () -> {
+                passing.receive(message);
+                passingMisses.receive(message);
+              });
       case BUILT -> {}
     }
     return null;
@@ -262,7 +271,16 @@ public final class Fence implements Views {
 
   /** Has a peer answer queries. Those that none answers soon fail. */
   public void pass(List<PassedQuery> queries) {
-    loop.execute(() -> passing.pass(queries));
+    pass(queries, List.of());
+  }
+
+  /** The same, where likely misses, which await their tickets, crowd out none of the lookups. */
+  public void pass(List<PassedQuery> lookups, List<PassedQuery> misses) {
+    loop.execute(
+        () -> {
+          passing.pass(lookups);
+          passingMisses.pass(misses);
+        });
   }
 
   /**
@@ -292,6 +310,20 @@ public final class Fence implements Views {
   @Override
   public boolean mayAnswer() {
     return register.mayAnswer() && !register.catchingUp();
+  }
+
+  /** Whether a peer replies to this node's datagrams. */
+  public boolean hears(Member member) {
+    return register.peers().stream()
+        .anyMatch(peer -> peer.member.equals(member) && peer.responsive());
+  }
+
+  /** The peers that reply, but have lately left several pings in a hundred unanswered. */
+  public List<Member> lossyPeers() {
+    return register.peers().stream()
+        .filter(peer -> peer.responsive() && peer.losses.isBad())
+        .map(peer -> peer.member)
+        .toList();
   }
 
   /** The answer goes to the peer's own address, so a replayed query tells its sender nothing. */
@@ -375,7 +407,7 @@ public final class Fence implements Views {
     beats++;
     noteProgress();
     for (FencePeer peer : register.peers()) {
-      if (peer.beat()) {
+      if (peer.beat() || FencePeer.isRegular(beats)) {
         ping(peer);
       }
     }
@@ -386,6 +418,7 @@ public final class Fence implements Views {
     reads.expire(false);
     voterReads.expire(false);
     passing.expire(loop.nanos());
+    passingMisses.expire(loop.nanos());
   }
 
   /** Finds out at once that a silent peer is back, but at most once a beat. */

@@ -1,8 +1,10 @@
 package interisland.cluster.fence;
 
+import interisland.base.health.Trend;
 import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -13,6 +15,8 @@ import java.util.function.Function;
 final class FencePeer {
   /** Counted in beats, not time, so that a pause of this node condemns no other. */
   private static final int SILENT_AFTER_BEATS = 6;
+
+  private static final int BEATS_A_PING = 2;
 
   final Member member;
   final long id;
@@ -26,6 +30,12 @@ final class FencePeer {
 
   /** The beat in which the peer was last pinged out of turn. The fence loop owns it. */
   long greetedAt = -1;
+
+  /** How often a reply to the regular ping follows a ping that had none. An outage counts once. */
+  final Trend losses = new Trend(Duration.ofSeconds(20), 50, 0.04);
+
+  /** The beat of the last regular ping that was answered. The thread that receives owns it. */
+  private long answeredBeat;
 
   private final AtomicInteger quietBeats = new AtomicInteger();
 
@@ -62,6 +72,18 @@ final class FencePeer {
   void replied() {
     if (quietBeats.get() != 0) {
       quietBeats.set(0);
+    }
+  }
+
+  /** The peer is pinged in these beats even if it has just replied to a round. */
+  static boolean isRegular(long beat) {
+    return beat % BEATS_A_PING == 0;
+  }
+
+  void answeredPing(long beat, long nanos) {
+    if (isRegular(beat) && beat > answeredBeat) {
+      losses.add(beat - answeredBeat > BEATS_A_PING, nanos);
+      answeredBeat = beat;
     }
   }
 

@@ -30,12 +30,18 @@ final class Passing {
 
   private static final int MAX_QUEUED_WHEN_CONGESTED = 64;
 
+  /**
+   * With no more than these outstanding, a later answer may never come to show that one is lost.
+   */
+  private static final int FEW = 4;
+
   private record Passed(long since, PassedQuery query) {}
 
   private final Register register;
   private final Loop loop;
   private final DatagramPacker queries;
   private final long channel;
+  private final boolean inOrder;
   private final Map<Long, Passed> outstanding = new LinkedHashMap<>();
   private long number;
 
@@ -47,10 +53,15 @@ final class Passing {
   /** When each peer last answered, by its ID. */
   private final Map<Long, Long> answeredAt = new HashMap<>();
 
+  /** Whether the newest query to be answered was not kept waiting. */
+  private boolean prompt = true;
+
   private long lastAnswerer;
   private long lastAnswerAt;
 
-  Passing(Register register, Loop loop, DatagramPacker queries, long channel) {
+  /** {@code inOrder} says that a peer answers these queries as they come, as it does not misses. */
+  Passing(Register register, Loop loop, DatagramPacker queries, long channel, boolean inOrder) {
+    this.inOrder = inOrder;
     this.loop = loop;
     this.register = register;
     this.queries = queries;
@@ -59,6 +70,9 @@ final class Passing {
   }
 
   void pass(List<PassedQuery> batch) {
+    if (batch.isEmpty()) {
+      return;
+    }
     long now = loop.nanos();
     long built = register.built();
     FencePeer first = choose(built).orElse(null);
@@ -73,23 +87,54 @@ final class Passing {
       }
     }
     if (first != null) {
-      loop.schedule(SECOND_TRY_MS, () -> tryOthers(first, sent, now, built));
+      new Tries(first, sent, built).lookLater();
     }
   }
 
-  /** A peer that has answered anything since is only slow, and its queue is not doubled. */
-  private void tryOthers(FencePeer first, List<DatagramPacker.Item> sent, long since, long built) {
-    sent.removeIf(item -> !outstanding.containsKey(item.number()));
-    if (!sent.isEmpty() && answeredAt.getOrDefault(first.id, since) - since > 0) {
-      // The first peer may have died since its last answer, so look again later.
-      long now = loop.nanos();
-      loop.schedule(SECOND_TRY_MS, () -> tryOthers(first, sent, now, built));
-      return;
+  /** Sends one batch's queries again, until each is answered or has expired. */
+  private final class Tries {
+    private final FencePeer first;
+    private final List<DatagramPacker.Item> sent;
+    private final long built;
+    private boolean triedOthers;
+    private int looks;
+
+    Tries(FencePeer first, List<DatagramPacker.Item> sent, long built) {
+      this.first = first;
+      this.sent = sent;
+      this.built = built;
     }
-    for (FencePeer peer : register.peers()) {
-      if (!peer.equals(first) && peer.takesQueries() && peer.built > built) {
-        sent.forEach(item -> queries.add(peer, channel, item));
+
+    void lookLater() {
+      long since = loop.nanos();
+      loop.schedule(SECOND_TRY_MS, () -> look(since));
+    }
+
+    /** A peer that has answered anything since is only slow, and its queue is not doubled. */
+    private void look(long since) {
+      sent.removeIf(item -> !outstanding.containsKey(item.number()));
+      if (sent.isEmpty()) {
+        return;
       }
+      boolean mayRepeat = looks++ % 2 == 0;
+      if (!triedOthers && answeredAt.getOrDefault(first.id, since) - since <= 0) {
+        triedOthers = true;
+        for (FencePeer peer : register.peers()) {
+          if (!peer.equals(first) && peer.takesQueries() && peer.built > built) {
+            sent.forEach(item -> queries.add(peer, channel, item));
+          }
+        }
+      } else if (mayRepeat && (prompt || outstanding.size() <= FEW)) {
+        FencePeer peer = choose(built).orElse(first);
+        sent.stream().filter(this::seemsLost).forEach(item -> queries.add(peer, channel, item));
+      }
+      lookLater();
+    }
+
+    private boolean seemsLost(DatagramPacker.Item item) {
+      return outstanding.size() <= FEW
+          || (item.number() < dequeued
+              && (inOrder || outstanding.size() <= MAX_QUEUED_WHEN_CONGESTED));
     }
   }
 
@@ -122,7 +167,10 @@ final class Passing {
     if (passed == null) {
       return;
     }
-    dequeued = Math.max(dequeued, answer.number());
+    if (answer.number() > dequeued) {
+      dequeued = answer.number();
+      prompt = loop.nanos() - passed.since() < CONGESTED_NANOS / 2;
+    }
     lastAnswerer = sender;
     lastAnswerAt = loop.nanos();
     passed.query().reply().accept(answer.bytes());

@@ -1,5 +1,9 @@
 package interisland.serve.dns;
 
+import interisland.ticket.Host;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * How many of one worker's lookups may be on their way through a peer. Any thread may call.
  *
@@ -14,6 +18,7 @@ final class PassingRoom {
   /** A few slow answers say nothing of the way, since a miss awaits its ticket. */
   private static final int PROMPT_FOR_EACH_SLOW = 4;
 
+  private final Map<Host, Integer> byHost = new HashMap<>();
   private int outstanding;
   private int window = 2 * LEAST;
 
@@ -22,6 +27,22 @@ final class PassingRoom {
     int taken = Math.clamp((catchingUp ? window : MOST) - outstanding, 0, wanted);
     outstanding += taken;
     return taken;
+  }
+
+  /**
+   * Takes a place for a host that has fewer than are still free, so that no host takes them all.
+   */
+  synchronized boolean takeFor(Host host, boolean catchingUp) {
+    if (byHost.getOrDefault(host, 0) >= MOST - outstanding || take(1, catchingUp) == 0) {
+      return false;
+    }
+    byHost.merge(host, 1, Integer::sum);
+    return true;
+  }
+
+  synchronized void giveBack(Host host, long nanos) {
+    byHost.computeIfPresent(host, (_, places) -> places == 1 ? null : places - 1);
+    giveBack(nanos);
   }
 
   /** One lookup has come back, after so long. A window that is not in use does not grow. */

@@ -3,6 +3,7 @@ package interisland.cluster.fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -128,6 +129,51 @@ class FailoverTest {
 
     assertThat(service.slowestMs()).isLessThan(30);
     assertThat(service.answered()).isGreaterThan(970 * LOOKUPS_PER_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 50})
+  void aPassedQueryThatIsLostIsSentAgain(int pauseMs) {
+    leaveBehind();
+    island.loss = 0.05;
+    List<CompletableFuture<Long>> answers = new ArrayList<>();
+    for (int i = 0; i < 4000 / pauseMs; i++) {
+      answers.add(island.node("b").lookUp());
+      island.scheduler.runFor(pauseMs);
+    }
+    island.scheduler.runFor(300);
+
+    assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompleted());
+  }
+
+  @Test
+  void aLossyPathIsFoundAndAnOutageIsNotTakenForOne() {
+    island.cutLinks.add("ab");
+    island.scheduler.runFor(15_000);
+    island.cutLinks.clear();
+    island.scheduler.runFor(25_000);
+    assertThat(island.node("a").fence.lossyPeers()).isEmpty();
+
+    island.loss = 0.05;
+    island.scheduler.runFor(45_000);
+    assertThat(island.node("a").fence.lossyPeers()).hasSize(2);
+
+    island.loss = 0;
+    island.scheduler.runFor(45_000);
+    assertThat(island.node("a").fence.lossyPeers()).isEmpty();
+  }
+
+  @Test
+  void missesThatAwaitTheirTicketsCrowdOutNoLookup() {
+    leaveBehind();
+    Fence behind = island.node("b").fence;
+    List<byte[]> refused = new ArrayList<>();
+    behind.pass(List.of(), Collections.nCopies(2000, new PassedQuery(new byte[8], refused::add)));
+    CompletableFuture<Long> lookup = island.node("b").lookUp();
+    island.scheduler.runFor(20);
+
+    assertThat(refused).as("the misses' way was full").anyMatch(answer -> answer.length == 0);
+    assertThat(lookup).isCompleted();
   }
 
   @Test

@@ -2,11 +2,13 @@ package interisland.serve.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.ticket.Host;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The way through a peer is a queue, in simulated milliseconds. */
@@ -14,6 +16,19 @@ class PassingRoomTest {
   private static final int MS = 1000;
 
   private final PassingRoom room = new PassingRoom();
+
+  @Test
+  void aHostThatFloodsLeavesRoomForOthers() {
+    PassingRoom shared = new PassingRoom();
+    Host flooder = new Host(0, 1);
+    long taken = IntStream.range(0, 10_000).filter(_ -> shared.takeFor(flooder, false)).count();
+
+    assertThat(taken).isEqualTo(PassingRoom.MOST / 2);
+    assertThat(shared.takeFor(new Host(0, 2), false)).isTrue();
+    shared.giveBack(flooder, 0);
+    shared.giveBack(flooder, 0);
+    assertThat(shared.takeFor(flooder, false)).isTrue();
+  }
 
   @Test
   void aReturningNodeQueuesNoMoreThanComeBackInTimeEvenAfterACalm() {

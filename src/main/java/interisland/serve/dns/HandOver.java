@@ -1,0 +1,77 @@
+package interisland.serve.dns;
+
+import interisland.base.udp.DatagramBatch;
+import interisland.base.udp.UdpSocket;
+import interisland.cluster.fence.PassedQuery;
+import interisland.ticket.Host;
+import interisland.zone.lookup.Query;
+import interisland.zone.lookup.Responder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Passes one worker's lookups to a peer while this node is behind. A node that is short of CPU is
+ * both behind and slow to pass queries on, so they are counted.
+ *
+ * <p>A miss keeps its place until its ticket comes, so a flood of them would leave none for names
+ * that are held. Those that this node's older view misses therefore have a room of their own.
+ */
+final class HandOver {
+  private final RequestDispatcher answerer;
+  private final UdpSocket socket;
+  private final PassingRoom lookupRoom = new PassingRoom();
+  private final PassingRoom missRoom = new PassingRoom();
+
+  /** Its replies are never sent. */
+  private final Responder guesser = new Responder();
+
+  HandOver(RequestDispatcher answerer, UdpSocket socket) {
+    this.answerer = answerer;
+    this.socket = socket;
+  }
+
+  /**
+   * Passes on what there is room for. The rest, which are to be refused, are moved to the front of
+   * both arrays. Returns how many those are.
+   *
+   * @param slots each query's place in the batch
+   */
+  int pass(DatagramBatch batch, Query[] queries, int[] slots, int count) {
+    boolean catchingUp = !answerer.fence.mayAnswer();
+    boolean hasView = !answerer.fence.passesAll();
+    long now = answerer.clock.now();
+    long began = System.nanoTime();
+    Runnable lookupBack = () -> lookupRoom.giveBack(System.nanoTime() - began);
+    List<PassedQuery> lookups = new ArrayList<>();
+    List<PassedQuery> misses = new ArrayList<>();
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      Query query = queries[i];
+      if (hasView && misses(query, now)) {
+        Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
+        if (missRoom.takeFor(host, catchingUp)) {
+          misses.add(wrap(batch, slot, () -> missRoom.giveBack(host, System.nanoTime() - began)));
+          continue;
+        }
+      } else if (lookupRoom.take(1, catchingUp) == 1) {
+        lookups.add(wrap(batch, slot, lookupBack));
+        continue;
+      }
+      queries[i] = queries[left];
+      queries[left] = query;
+      slots[left++] = slot;
+    }
+    answerer.fence.pass(lookups, misses);
+    return left;
+  }
+
+  private boolean misses(Query query, long now) {
+    return guesser.respondQuickly(answerer.fence.latest().zones(), query, now)
+        == Responder.Outcome.MISS;
+  }
+
+  private PassedQuery wrap(DatagramBatch batch, int slot, Runnable back) {
+    return answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, back);
+  }
+}
