@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.codec.CertifiedKeys;
 import interisland.base.codec.Pem;
+import interisland.base.codec.TlsFlights;
 import interisland.base.health.Refusal;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -13,12 +14,18 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -75,6 +82,58 @@ public record PeerCredentials(
     }
   }
 
+  /** Why two gateways that both had these credentials could not connect now. */
+  public Optional<String> handshakeFault() {
+    SSLContext tls = context();
+    SSLEngine client = tls.createSSLEngine();
+    SSLEngine server = tls.createSSLEngine();
+    server.setUseClientMode(false);
+    server.setNeedClientAuth(true);
+    server.setEnabledProtocols(new String[] {"TLSv1.3"});
+    try {
+      var _ =
+          TlsFlights.reply(
+              server, TlsFlights.reply(client, TlsFlights.reply(server, TlsFlights.hello(client))));
+      return Optional.empty();
+    } catch (SSLException e) {
+      return Optional.of(
+          "[peer_tls]: a trial handshake failed (%s). The certificate must be valid now, be good for both serverAuth and clientAuth, and be in `trusted` or signed by one that is"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  /** Whether {@code trusted} has a certificate of the chain, or the issuer of one. */
+  public boolean trustsItself() {
+    try {
+      Set<Object> anchors =
+          Stream.of(certificates(trusted))
+              .map(X509Certificate::getSubjectX500Principal)
+              .collect(Collectors.toSet());
+      return Stream.of(certificates(certificate))
+          .anyMatch(
+              each ->
+                  anchors.contains(each.getIssuerX500Principal())
+                      || anchors.contains(each.getSubjectX500Principal()));
+    } catch (CertificateException _) {
+      return false;
+    }
+  }
+
+  /**
+   * When the chain stops being accepted. The dates of a certificate that is listed do not count.
+   */
+  public Optional<Instant> end() {
+    try {
+      Set<Certificate> listed = Set.copyOf(List.of(certificates(trusted)));
+      return Stream.of(certificates(certificate))
+          .takeWhile(each -> !listed.contains(each))
+          .map(each -> each.getNotAfter().toInstant())
+          .min(Instant::compareTo);
+    } catch (CertificateException _) {
+      return Optional.empty();
+    }
+  }
+
   private PeerNames peerNames(Certificate... alsoListed) throws CertificateException {
     Set<Certificate> listed = new HashSet<>(List.of(certificates(trusted)));
     listed.addAll(List.of(alsoListed));
@@ -120,7 +179,8 @@ public record PeerCredentials(
     return "PeerCredentials[secret]";
   }
 
-  private static Certificate[] certificates(String pem) throws CertificateException {
-    return CertifiedKeys.certificates(pem.getBytes(UTF_8));
+  private static X509Certificate[] certificates(String pem) throws CertificateException {
+    return Stream.of(CertifiedKeys.certificates(pem.getBytes(UTF_8)))
+        .toArray(X509Certificate[]::new);
   }
 }

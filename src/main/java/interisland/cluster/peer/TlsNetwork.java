@@ -1,6 +1,7 @@
 package interisland.cluster.peer;
 
 import interisland.base.health.Alarms;
+import interisland.base.health.Refusal;
 import interisland.base.udp.Families;
 import interisland.base.udp.ThreadPriority;
 import java.io.BufferedInputStream;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +56,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
   private final Map<Socket, Long> inbound = new ConcurrentHashMap<>();
 
   private final Deque<Socket> handshaking = new ConcurrentLinkedDeque<>();
-  private PeerCredentials credentials;
+  private volatile PeerCredentials credentials;
   private volatile SSLContext tls;
   private volatile Consumer<byte[]> lastWords = _ -> {};
   private volatile @Nullable Thread acceptor;
@@ -90,12 +92,26 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
    * Takes other credentials, and ends every connection that was made under the last. Unusable ones
    * are refused as INVALID, and change nothing.
    */
-  public synchronized void use(PeerCredentials next) {
-    if (!next.equals(credentials)) {
-      tls = next.context();
+  public void use(PeerCredentials next) {
+    if (next.equals(credentials)) {
+      return;
+    }
+    // Senders do not wait for the trial. A certificate that only the peers know passes none.
+    Optional<String> fault = next.handshakeFault();
+    if (fault.isPresent() && credentials.trustsItself()) {
+      throw Refusal.invalid(fault.get());
+    }
+    SSLContext renewed = next.context();
+    synchronized (this) {
+      tls = renewed;
       credentials = next;
       disconnect();
     }
+  }
+
+  /** Those that are in force. */
+  public PeerCredentials credentials() {
+    return credentials;
   }
 
   @Override

@@ -1,7 +1,7 @@
 package interisland.serve.http;
 
+import interisland.base.codec.TlsFlights;
 import interisland.base.health.Refusal;
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -11,7 +11,6 @@ import javax.net.ssl.SSLParameters;
 
 /** Tries a certificate in memory on a client of today, which takes no signature by SHA-1. */
 public final class TrialHandshake {
-  private static final int FLIGHT_BYTES = 128 << 10;
 
   private TrialHandshake() {}
 
@@ -22,8 +21,7 @@ public final class TrialHandshake {
     try {
       SSLEngine server = context.createSSLEngine();
       server.setUseClientMode(false);
-      server.unwrap(flight(client()), ByteBuffer.allocate(FLIGHT_BYTES));
-      var _ = flight(server);
+      var _ = TlsFlights.reply(server, TlsFlights.hello(client()));
     } catch (SSLException | GeneralSecurityException e) {
       throw Refusal.invalid(
           "http_tls: a trial handshake failed (%s). A certificate of the chain may be signed with SHA-1, or have a key that TLS 1.3 cannot use"
@@ -31,7 +29,7 @@ public final class TrialHandshake {
     }
   }
 
-  private static SSLEngine client() throws GeneralSecurityException, SSLException {
+  private static SSLEngine client() throws GeneralSecurityException {
     SSLEngine client = SSLContext.getDefault().createSSLEngine();
     client.setUseClientMode(true);
     SSLParameters parameters = client.getSSLParameters();
@@ -47,18 +45,6 @@ public final class TrialHandshake {
                     .flatMap(kind -> Stream.of(kind + 256, kind + 384, kind + 512)))
             .toArray(String[]::new));
     client.setSSLParameters(parameters);
-    client.beginHandshake();
     return client;
-  }
-
-  /** All that one end sends before it must hear from the other. */
-  private static ByteBuffer flight(SSLEngine engine) throws SSLException {
-    ByteBuffer sent = ByteBuffer.allocate(FLIGHT_BYTES);
-    do {
-      for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
-        task.run();
-      }
-    } while (engine.wrap(ByteBuffer.allocate(0), sent).bytesProduced() > 0);
-    return sent.flip();
   }
 }

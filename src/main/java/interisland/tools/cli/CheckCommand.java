@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.base.health.Refusal;
 import interisland.base.time.SystemClock;
 import interisland.base.udp.XdpPort;
+import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.federation.Federation;
@@ -13,6 +14,7 @@ import interisland.federation.Party;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
 import interisland.node.TlsPorts;
+import interisland.node.admin.CertificateExpiry;
 import interisland.node.config.FederationFile;
 import interisland.node.config.GatewayConfig;
 import interisland.node.config.NodeConfig;
@@ -33,6 +35,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -220,7 +223,7 @@ final class CheckCommand implements Callable<Integer> {
         .map(
             gateway -> {
               new PeerReach(config.node(), gateway.peer()).require(gateway.members());
-              gateway.peerTls().context();
+              checkPeerTls(config, gateway, warnings);
               gateway.certificateFault().ifPresent(warnings::add);
               var _ = TlsPorts.certificate(gateway);
               if (gateway.waitForReply().isZero()) {
@@ -236,6 +239,27 @@ final class CheckCommand implements Callable<Integer> {
                           "zone"));
             })
         .orElse("the relay " + config.party().name());
+  }
+
+  private static void checkPeerTls(
+      NodeConfig config, GatewayConfig gateway, List<String> warnings) {
+    PeerCredentials credentials = gateway.peerTls();
+    Optional<String> fault = credentials.handshakeFault();
+    if (gateway.members().size() == 1) {
+      return;
+    }
+    if (fault.isPresent() && credentials.trustsItself()) {
+      throw Refusal.invalid(fault.get());
+    }
+    fault.ifPresent(warnings::add);
+    Routes routes = new Routes(config.federation().contacts());
+    credentials
+        .end()
+        .flatMap(
+            end ->
+                CertificateExpiry.warning(
+                    end, config.party().name(), config.federation(), routes, config.clock().now()))
+        .ifPresent(warnings::add);
   }
 
   private static String scenario(Scenario scenario, List<String> warnings) {

@@ -1,6 +1,8 @@
 package interisland.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.within;
 
 import interisland.base.health.Alarms;
 import interisland.tools.lab.Shell;
@@ -9,9 +11,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,17 +57,50 @@ class PeerTrustTest {
     assertThat(carries(other, listing)).as("where it is listed").isTrue();
   }
 
-  private PeerCredentials issue(String file, String subject, String otherName) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"serverAuth, false", "clientAuth, false", "'serverAuth,clientAuth', true"})
+  void aRenewalIsTakenOnOnlyIfItPassesATrial(String uses, boolean taken) throws Exception {
+    Shell.require("openssl");
+    make("authority", "/CN=authority");
+    PeerCredentials old = issue("old", "/CN=earth-1", "DNS:earth-1");
+    PeerCredentials renewed =
+        issue("new", "/CN=earth-1", "DNS:earth-1", "-addext", "extendedKeyUsage=" + uses);
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (TlsNetwork network = new TlsNetwork(anyPort, old, new Alarms())) {
+      Throwable refusal = catchThrowable(() -> network.use(renewed));
+
+      assertThat(refusal == null).isEqualTo(taken).isEqualTo(carries(renewed, renewed));
+      assertThat(network.credentials()).isEqualTo(taken ? renewed : old);
+    }
+  }
+
+  @Test
+  void onlyASignedCertificateHasAnEnd() throws Exception {
+    Shell.require("openssl");
+    make("authority", "/CN=authority");
+    PeerCredentials signed = issue("own", "/CN=earth-1", "DNS:earth-1", "-days", "5");
+
+    assertThat(signed.end().orElseThrow())
+        .isCloseTo(Instant.now().plus(Duration.ofDays(5)), within(Duration.ofHours(1)));
+    assertThat(
+            new PeerCredentials(signed.certificate(), signed.privateKey(), signed.certificate())
+                .end())
+        .isEmpty();
+    assertThat(PeerCredentials.generate("earth").handshakeFault()).isEmpty();
+  }
+
+  private PeerCredentials issue(String file, String subject, String otherName, Object... more)
+      throws IOException {
     Path authority = folder.resolve("authority.pem");
-    make(
-        file,
-        subject,
-        "-addext",
-        "subjectAltName=" + otherName,
-        "-CA",
-        authority,
-        "-CAkey",
-        folder.resolve("authority.key"));
+    Stream<Object> words =
+        Stream.of(
+            "-addext",
+            "subjectAltName=" + otherName,
+            "-CA",
+            authority,
+            "-CAkey",
+            folder.resolve("authority.key"));
+    make(file, subject, Stream.concat(words, Stream.of(more)).toArray());
     return new PeerCredentials(
             Files.readString(folder.resolve(file + ".pem")),
             Files.readString(folder.resolve(file + ".key")),
