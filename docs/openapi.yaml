@@ -205,7 +205,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
-      summary: Tell whether this node may answer
+      summary: Tell whether hosts should ask this node
       x-access: anyone
       responses:
         "200":
@@ -216,7 +216,7 @@ paths:
                 type: object
                 properties:
                   status: {type: string}
-        "503": {description: "It may not.", content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "503": {description: "It may not answer, is stopping, or is slower than its peers.", content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

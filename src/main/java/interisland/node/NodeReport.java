@@ -46,6 +46,11 @@ final class NodeReport implements StatusRoutes.Extras {
   }
 
   @Override
+  public void requireDuty() {
+    watch.duty().require();
+  }
+
+  @Override
   public Map<String, ?> status(boolean operator) {
     Map<String, Object> parts = new LinkedHashMap<>();
     if (operator) {

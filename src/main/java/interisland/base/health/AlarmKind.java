@@ -47,6 +47,10 @@ public enum AlarmKind {
   CATALOG_REMOVAL_HELD(
       "Most of a catalog's members have left it, and their removal waits for you",
       "Mend the catalog, or give the order that the alarm names"),
+  CERTIFICATE_EXPIRES(
+      "A gateway's certificate in `[peer_tls]` expires within 30 days, or in a planned blackout that begins by then",
+      "Put a renewed one in the secrets file; a running gateway takes it on",
+      true),
   CHECKPOINT_FAILED("A checkpoint could not be written", Shared.DISK, true),
   CONFIG_IGNORED(
       "The config differs from what is in force",
@@ -70,6 +74,10 @@ public enum AlarmKind {
       "A gateway's [disk is nearly full](../design/cluster.md#a-full-disk), so it refuses"
           + " updates and new tickets",
       Shared.DISK,
+      true),
+  DISK_SLOW(
+      "A gateway's disk hangs, or its syncs have been slow for 10 s",
+      "Find what else uses the disk of its data folder, or replace that disk",
       true),
   ENTRY_FAILED(
       "A gateway cannot get past [a command that"
@@ -167,6 +175,10 @@ public enum AlarmKind {
   PEER_FAMILY(
       "A member has an IPv6 address and this gateway's peer port only IPv4, or the reverse. Lookups here cannot count on that member",
       "Give every gateway `peer = \"[::]:7053\"` with its own port, and restart them one at a time"),
+  PEER_LOSSY(
+      "The network between two gateways loses packets",
+      "Check the cable and the switch port of the gateway that such alarms have in common",
+      true),
   PEER_PROTOCOL("A peer's message cannot be read", Shared.VERSIONS, true),
   PLAN_ENDED("The plan has no way left to some island and back", "Give a new contact plan"),
   PRIMARY_BEHIND(
@@ -188,6 +200,10 @@ public enum AlarmKind {
       "A zone's serial is near [its ceiling](../guide/runbooks.md#serials), past which"
           + " updates are refused",
       "Take a backup with `--supersede`"),
+  SHORT_OF_CPU(
+      "A gateway's threads have often had to wait for a core for 15 s",
+      "Raise its CPU quota, or move other work off its machine",
+      true),
   SIGNATURES_EXPIRE(
       "A signature in an own zone has expired, or [would expire in a planned"
           + " blackout](dns.md#signatures-in-a-blackout)",

@@ -25,6 +25,7 @@ import interisland.cluster.log.Programs;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -282,6 +283,25 @@ public final class ClusterNode implements ReplicatedLog {
 
   public ClusterStatus status() {
     return started().status();
+  }
+
+  /** While it stands aside, the node hands the lead to any peer that is ready for it. */
+  public void standAside(boolean aside) {
+    environment.raft().execute(() -> started().standAside(aside));
+  }
+
+  /** The other voters that have caught up, and do not stand aside. */
+  public List<Member> readyPeers() {
+    return started().readyPeers();
+  }
+
+  public boolean hasSlowDisk() {
+    return started().hasSlowDisk();
+  }
+
+  /** How long the log's loop has not renewed the {@link #status}, as when a sync hangs. */
+  public Duration stuckFor() {
+    return started().stuckFor();
   }
 
   /** Makes a running node a voter, once it has caught up. Gives the voters after the change. */

@@ -37,6 +37,7 @@ import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftClock;
 import interisland.cluster.raft.RaftDriver;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -112,6 +113,7 @@ final class Participant
   private volatile long leadsFrom = Long.MAX_VALUE;
   private volatile long appliedByMajority;
   private volatile @Nullable Member leader;
+  private volatile List<Member> readyPeers = List.of();
   private volatile BiConsumer<Member, byte[]> noteReader = (_, _) -> {};
 
   private @Nullable Running running;
@@ -127,6 +129,7 @@ final class Participant
   private int rereadPause = RETRY_TICKS;
 
   private boolean closed;
+  private boolean standsAside;
   private boolean checkpointFails;
 
   /** A process that has had nothing to do with a leader has no floor that it could lose. */
@@ -227,7 +230,7 @@ final class Participant
     return applier;
   }
 
-  /** Any thread may call this and the next eight. */
+  /** Any thread may call this and the methods down to {@link #status}. */
   @Override
   public Condition condition() {
     return condition;
@@ -258,6 +261,18 @@ final class Participant
 
   boolean majorityKeepsUp() {
     return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
+  }
+
+  List<Member> readyPeers() {
+    return readyPeers;
+  }
+
+  boolean hasSlowDisk() {
+    return clock.staysSlow();
+  }
+
+  Duration stuckFor() {
+    return condition == Condition.RUNNING ? standing.age() : Duration.ZERO;
   }
 
   /** Sends an operation on its way to the log. A follower's caller does so itself. */
@@ -327,6 +342,22 @@ final class Participant
         });
   }
 
+  void standAside(boolean aside) {
+    standsAside = aside;
+    guarded(
+        () -> {
+          report();
+          yieldLead();
+        });
+  }
+
+  /** A node that has yet to catch up does none of a leader's work, such as running the link. */
+  private void yieldLead() {
+    if (running != null && shunsLead()) {
+      running.raft().stepAside(peers::hasReturned);
+    }
+  }
+
   /** See {@link SkipVotes.Keeper}. */
   void keep(Showable showable, Operation.@Nullable Verdict vote) {
     guarded(
@@ -392,8 +423,13 @@ final class Participant
   }
 
   @Override
-  public boolean isReturning() {
-    return applier.isReturning();
+  public boolean shunsLead() {
+    return standsAside || applier.isReturning();
+  }
+
+  @Override
+  public boolean wouldLead(Member peer) {
+    return peers.hasReturned(peer);
   }
 
   @Override
@@ -622,11 +658,8 @@ final class Participant
     if (running != null) {
       running.tickWaits();
       floors.ask(running.raft());
-      if (applier.isReturning()) {
-        // Until it has caught up it does none of a leader's work, such as running the link.
-        running.raft().stepAside(peers::hasReturned);
-      }
     }
+    yieldLead();
     catchUp.tick();
     if (leader != null && !catchUp.isFetching()) {
       applier.onReturn(Return::tick);
@@ -812,13 +845,14 @@ final class Participant
     standing.report(
         condition,
         astray != null,
-        applier.isReturning(),
+        shunsLead(),
         comparer.doubt(),
         raft(),
         term,
         leader,
         applier.applied(),
         ReplicatedMachine.NEWEST_FORMAT);
+    readyPeers = standing.status().voters().stream().filter(peers::hasReturned).toList();
     if (standing.isUnlisted()) {
       readers.strand();
     }

@@ -10,6 +10,7 @@ import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,6 +32,7 @@ final class StatusReporter {
   private boolean wantsRoom;
   private boolean unlisted;
   private volatile boolean diskNearlyFull;
+  private volatile long reportedNanos;
   private volatile ClusterStatus status =
       new ClusterStatus(
           "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
@@ -40,11 +42,17 @@ final class StatusReporter {
     this.environment = environment;
     this.peers = peers;
     this.checkpoints = checkpoints;
+    reportedNanos = environment.raft().nanos();
   }
 
   /** Any thread may call. */
   ClusterStatus status() {
     return status;
+  }
+
+  /** How long ago the status was made. Any thread may call. */
+  Duration age() {
+    return Duration.ofNanos(environment.raft().nanos() - reportedNanos);
   }
 
   /**
@@ -164,6 +172,7 @@ final class StatusReporter {
         peerAlarms.put(peer.member().name(), hello.alarms());
       }
     }
+    reportedNanos = environment.raft().nanos();
     status =
         new ClusterStatus(
             peers.cluster() == 0 ? "" : HexFormat.of().toHexDigits(peers.cluster()),

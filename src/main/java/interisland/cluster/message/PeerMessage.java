@@ -30,7 +30,8 @@ public sealed interface PeerMessage {
    *
    * @param yours the latest incarnation of the receiver that the sender knows
    * @param leaving whether the sender waits to leave the log and be refilled
-   * @param returning whether the sender's state has yet to catch up after its start
+   * @param returning whether the sender wants no lead: it has yet to catch up after its start, is
+   *     about to stop, or is slower than its peers
    * @param doubt while the sender is in a dispute
    */
   record Hello(

@@ -447,7 +447,7 @@ public final class Peers {
     return peer != null && silentMs(peer) < FRESH_MS;
   }
 
-  /** Whether a peer has just said that it runs, with a state that is sound and has caught up. */
+  /** Whether a peer has just said that it runs, with a sound state, and is ready to lead. */
   public boolean hasReturned(Member member) {
     Hello hello = isFresh(member) ? current(member) : null;
     return hello != null

@@ -56,7 +56,7 @@ final class Elections {
   private final RaftClock clock;
   private final Timer timer;
   private final SlowVoters slow;
-  private final BooleanSupplier returning;
+  private final BooleanSupplier shunsLead;
   private final Member self;
   private @Nullable Member formerLeader;
   private int yieldedInTerm = -1;
@@ -69,8 +69,8 @@ final class Elections {
   private long outheardSince = NEVER;
 
   Elections(
-      RaftNodeImpl node, RaftClock clock, SlowVoters slow, Timer timer, BooleanSupplier returning) {
-    this.returning = returning;
+      RaftNodeImpl node, RaftClock clock, SlowVoters slow, Timer timer, BooleanSupplier shunsLead) {
+    this.shunsLead = shunsLead;
     this.node = node;
     this.state = node.state();
     this.clock = clock;
@@ -82,7 +82,7 @@ final class Elections {
   /**
    * If the peer is the leader, takes its heartbeats for overdue now. The voters stand in turn, so
    * that they do not split the vote. Those who still hear the leader refuse, as in any pre-vote.
-   * One that is returning stands last, since it would only hand over again.
+   * One that shuns the lead stands last, since it would only hand over again.
    */
   void suspect(Member peer) {
     if (!leads(peer)) {
@@ -95,14 +95,14 @@ final class Elections {
             .filter(voter -> !voter.equals(peer))
             .toList()
             .indexOf(self);
-    if (returning.getAsBoolean()) {
+    if (shunsLead.getAsBoolean()) {
       // MicroRaft's own timer may start a pre-vote sooner.
       standsLast = true;
       timer.schedule(LAST_TURNS_MS, () -> standsLast = false);
     }
     if (turn >= 0) {
       timer.schedule(
-          FIRST_TURN_MS + turn * TURN_MS + (returning.getAsBoolean() ? LAST_TURNS_MS : 0),
+          FIRST_TURN_MS + turn * TURN_MS + (shunsLead.getAsBoolean() ? LAST_TURNS_MS : 0),
           () -> {
             if (leads(peer) && node.isLeaderHeartbeatTimeoutElapsed()) {
               node.leader(null);

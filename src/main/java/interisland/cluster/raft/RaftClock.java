@@ -1,7 +1,9 @@
 package interisland.cluster.raft;
 
+import interisland.base.health.Trend;
 import interisland.base.time.Loop;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -22,7 +24,11 @@ public final class RaftClock extends Clock {
 
   private static final double MAX_SLOWDOWN = 25;
 
+  /** A disk whose syncs mostly take this long is worth an alarm. */
+  private static final long ALARMING_SYNC_NANOS = 75_000_000;
+
   private final Loop loop;
+  private final Trend slowSyncs = new Trend(Duration.ofSeconds(10), 8, 0.75);
   private final long[] syncNanos = new long[3];
   private int syncs;
   private long usualSyncNanos;
@@ -47,6 +53,7 @@ public final class RaftClock extends Clock {
 
   /** Notes how long a sync took. A single slow one changes nothing. */
   void synced(long nanos) {
+    slowSyncs.add(nanos > ALARMING_SYNC_NANOS, loop.nanos());
     syncs = (syncs + 1) % syncNanos.length;
     syncNanos[syncs] = nanos;
     usualSyncNanos =
@@ -55,6 +62,11 @@ public final class RaftClock extends Clock {
             Math.min(syncNanos[1], syncNanos[2]),
             Math.max(syncNanos[1], syncNanos[2]));
     speed = SPEED / slowdown(usualSyncNanos);
+  }
+
+  /** Whether most syncs have been slow for ten seconds or so. Any thread may call. */
+  public boolean staysSlow() {
+    return slowSyncs.isBad();
   }
 
   boolean isDiskSlow() {

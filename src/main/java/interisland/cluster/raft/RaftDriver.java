@@ -55,8 +55,11 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
 
     long applied();
 
-    /** Whether the node has started, and has yet to catch up. */
-    boolean isReturning();
+    /** Whether the node would only hand the lead on, as while it catches up after its start. */
+    boolean shunsLead();
+
+    /** Whether a peer has just said that it does not shun the lead. */
+    boolean wouldLead(Member peer);
 
     /** Whether a member's disk has room for it to lead. */
     boolean hasRoom(Member member);
@@ -176,7 +179,7 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
             clock,
             slow,
             (delayMs, task) -> loop.schedule(delayMs, () -> step(task)),
-            owner::isReturning);
+            owner::shunsLead);
   }
 
   public void start() {
@@ -343,7 +346,9 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
   private void heard(Member follower, Followers.Fitness fitness) {
     followers.heard(follower, fitness, loop.nanos());
     appliedByMajority = followers.appliedByMajority(voters());
-    Member successor = followers.successor(fitness(), committed(), this::couldLead, loop.nanos());
+    Member successor =
+        followers.successor(
+            fitness(), committed(), each -> couldLead(each) && owner.wouldLead(each), loop.nanos());
     if (successor != null) {
       LOG.info("handing over to {}, as this node is much slower", successor.name());
       handOver(successor);

@@ -6,15 +6,19 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Conditions;
 import interisland.base.health.Health;
 import interisland.base.health.Refusal;
+import interisland.base.log.QueuedLog;
 import interisland.base.time.MissionClock;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ReplicatedLog;
+import interisland.cluster.peer.PeerCredentials;
 import interisland.dns.Name;
+import interisland.node.config.GatewayConfig;
 import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.Pulse;
 import interisland.serve.http.Call;
 import interisland.zone.Zone;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +43,7 @@ public final class HealthWatch {
 
   private static final long CATCH_UP_MS = 10_000;
   private static final long HEARTBEAT_MARGIN_MS = 60_000;
+  private static final long CERTIFICATE_PAUSE_MS = 10_000;
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private final Gateway gateway;
@@ -46,6 +52,10 @@ public final class HealthWatch {
   private final Alarms alarms;
   private final Conditions cluster;
   private final Conditions links;
+  private final Conditions slowness;
+  private final Impairments impairments;
+  private final Duty duty;
+  private final Conditions expiry;
   private final long startedMs = realMs();
   private long answeredMs = startedMs;
   private long ledMs = startedMs;
@@ -53,6 +63,8 @@ public final class HealthWatch {
   // The polling thread owns these.
   private final Absences absences = new Absences();
   private long judgedLinksMs = startedMs;
+  private @Nullable PeerCredentials judgedCredentials;
+  private long judgedCredentialsMs;
   private Health logged = new Health("", "", List.of());
 
   public HealthWatch(Gateway gateway) {
@@ -62,6 +74,52 @@ public final class HealthWatch {
     alarms = gateway.island().state().alarms();
     cluster = new Conditions(alarms, 1);
     links = new Conditions(alarms, LinkHealth.LOOKS);
+    // Just after a pause of the whole process, the log seems to have been stuck.
+    slowness = new Conditions(alarms, 2);
+    impairments = new Impairments(gateway);
+    duty = new Duty(gateway);
+    expiry = new Conditions(alarms, 1);
+  }
+
+  public Duty duty() {
+    return duty;
+  }
+
+  /** Starts what only a real process has: its planned stop, and the watch on its machine. */
+  public void start(GatewayConfig config) {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            Thread.ofPlatform()
+                .name("stop")
+                .unstarted(
+                    () -> {
+                      duty.stop();
+                      QueuedLog.finish();
+                    }));
+    if (config.members().size() > 1) {
+      impairments.timeWakings();
+    }
+    if (config.dns().getAddress().isAnyLocalAddress()) {
+      openWatchPort(config.http().getPort());
+    }
+  }
+
+  /** Only a gateway that listens on every address can take a floating one. */
+  private void openWatchPort(int port) {
+    try {
+      var _ =
+          new WatchPort(
+              port,
+              () -> {
+                duty.require();
+                return gateway.fence().mayAnswer()
+                    ? gateway.fence().readPromptly()
+                    : CompletableFuture.failedFuture(
+                        new Refusal(Refusal.Reason.UNAVAILABLE, "not current"));
+              });
+    } catch (IOException e) {
+      LOG.warn("keepalived cannot watch this gateway at UDP port {}: {}", port, e.getMessage());
+    }
   }
 
   public synchronized Health health() {
@@ -76,6 +134,8 @@ public final class HealthWatch {
   public void poll() {
     alarms.secondPassed();
     judgeLinks();
+    slowness.set(impairments.find());
+    duty.setOutdone(impairments.isOutdone(alarms.digest()));
     Health health = health();
     absences.note(health.alarms());
     for (Health.Finding found : health.alarms()) {
@@ -88,6 +148,32 @@ public final class HealthWatch {
       LOG.info("{}", health.summary());
     }
     logged = health;
+  }
+
+  /** Judges the certificate that is in force. A lone gateway shows it to nobody. */
+  public void pollCertificate(PeerCredentials inForce) {
+    if (gateway.cluster().role() == ReplicatedLog.Role.CATCHING_UP
+        || (inForce.equals(judgedCredentials)
+            && realMs() - judgedCredentialsMs < CERTIFICATE_PAUSE_MS)) {
+      return;
+    }
+    judgedCredentials = inForce;
+    judgedCredentialsMs = realMs();
+    Island parts = gateway.island();
+    expiry.set(
+        inForce.end().stream()
+            .filter(_ -> gateway.cluster().status().voters().size() > 1)
+            .flatMap(
+                end ->
+                    CertificateExpiry.warning(
+                        end,
+                        island,
+                        parts.directory().federation(),
+                        parts.directory().routes(),
+                        parts.state().clock().now())
+                        .stream())
+            .map(cause -> new Alarm(AlarmKind.CERTIFICATE_EXPIRES, node, cause))
+            .toList());
   }
 
   private List<Alarm> judge(ClusterStatus status, boolean answering) {
@@ -105,7 +191,9 @@ public final class HealthWatch {
           new Alarm(
               AlarmKind.GATEWAY_DOWN,
               peer.member().name(),
-              "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`"
+              (gateway.fence().hears(peer.member())
+                      ? "it answers datagrams at %s, but its log is silent. Its disk hangs, or TCP does not pass between the peer ports"
+                      : "it is not heard at %s. Start it, or mend its network. If its machine is gone for good, run `interisland member replace`")
                   .formatted(gateway.cluster().addresses().of(peer.member()))));
     }
     int voters = status.voters().size();

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A new site: one island or relay on real machines.
  *
  * @param hosts the address of each node
+ * @param floating its floating addresses
  * @param data every node's data folder; if null, each has its own beside its config
  * @param zones its zone files; if none, a first zone is written for each suffix but the root
  */
@@ -37,6 +38,7 @@ public record Site(
     boolean isRelay,
     List<Name> suffixes,
     List<InetAddress> hosts,
+    Keepalived floating,
     PortNumbers ports,
     @Nullable Path data,
     List<Path> zones,
@@ -76,6 +78,10 @@ public record Site(
     open.put(FEDERATION, entry);
     for (int i = 0; i < hosts.size(); i++) {
       open.put(nodeNames().get(i) + ".toml", nodeFile(i, folder).toToml());
+      if (!floating.addresses().isEmpty()) {
+        open.put(
+            nodeNames().get(i) + ".keepalived.conf", floating.file(i, hosts.size(), ports.http()));
+      }
     }
     if (!isRelay) {
       nodeNames().forEach(node -> open.put(NewSiteMark.fileName(node), NewSiteMark.text()));
@@ -125,7 +131,7 @@ public record Site(
         zones.isEmpty() && !firstApexes().isEmpty()
             ? List.of(Path.of("zones"))
             : zones.stream().map(zone -> fromFolder(folder, zone)).toList();
-    return file.dns(new InetSocketAddress(host, ports.dns()))
+    return file.dns(new InetSocketAddress(floating.listening(host), ports.dns()))
         .zones(
             sources.stream()
                 .map(path -> new ZoneSource(path, ZoneSource.DEFAULT_STALE_AFTER_MS))

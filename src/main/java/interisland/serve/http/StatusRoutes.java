@@ -47,6 +47,9 @@ public final class StatusRoutes implements RouteGroup {
     }
 
     default void metrics(Metrics metrics) {}
+
+    /** Throws a refusal if hosts should ask another node, even while this one may answer. */
+    default void requireDuty() {}
   }
 
   /** The serial and the age are null for a zone that has shown nothing yet, or is withheld. */
@@ -90,6 +93,7 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private void health(Call call) throws IOException {
+    extras.requireDuty();
     if (!views.mayAnswer()) {
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");
     }

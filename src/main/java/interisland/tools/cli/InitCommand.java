@@ -8,6 +8,7 @@ import interisland.federation.Party;
 import interisland.node.config.Addresses;
 import interisland.node.config.Labels;
 import interisland.node.config.Scenario;
+import interisland.node.site.Keepalived;
 import interisland.node.site.Site;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,6 +57,19 @@ final class InitCommand implements Callable<Integer> {
       paramLabel = "IP",
       description = "The address of each node.")
   private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--floating",
+      split = ",",
+      paramLabel = "IP",
+      description = "A floating address for each gateway, or fewer. Writes keepalived's files.")
+  private List<String> floating = new ArrayList<>();
+
+  @Option(
+      names = "--interface",
+      paramLabel = "NAME",
+      description = "The network interface for --floating. Default: eth0.")
+  private String device = Keepalived.NONE.device();
 
   @Option(names = "--relay", description = "A relay, not an island.")
   private boolean isRelay;
@@ -123,6 +137,9 @@ final class InitCommand implements Callable<Integer> {
         !isRelay
             || (hosts.size() == 1 && suffixes.isEmpty() && zones.isEmpty() && replicate.isEmpty()),
         "a relay has one --host, and no suffixes or zones");
+    Keepalived keepalived =
+        new Keepalived(floating.stream().map(text -> host("--floating", text)).toList(), device);
+    keepalived.requireFor(addresses);
     Map<String, List<InetSocketAddress>> links = new LinkedHashMap<>();
     neighbours.forEach(
         (party, list) ->
@@ -135,6 +152,7 @@ final class InitCommand implements Callable<Integer> {
         (suffixes.isEmpty() && !isRelay ? List.of(name) : suffixes)
             .stream().map(Name::of).distinct().toList(),
         addresses,
+        keepalived,
         ports.numbers(),
         data,
         zones,
@@ -172,12 +190,17 @@ final class InitCommand implements Callable<Integer> {
   }
 
   static InetAddress host(String text) {
+    return host("--host", text);
+  }
+
+  private static InetAddress host(String option, String text) {
     try {
       InetAddress address = Addresses.host(text);
-      require(!address.isAnyLocalAddress(), "--host must be an address that other nodes can reach");
+      require(
+          !address.isAnyLocalAddress(), option + " must be an address that other nodes can reach");
       return address;
     } catch (IllegalArgumentException e) {
-      throw new Refusal(Refusal.Reason.INVALID, "--host " + text + " is not an IP address");
+      throw new Refusal(Refusal.Reason.INVALID, option + " " + text + " is not an IP address");
     }
   }
 

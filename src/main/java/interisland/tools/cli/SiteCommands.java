@@ -9,6 +9,7 @@ import interisland.federation.plan.Contact;
 import interisland.node.config.Addresses;
 import interisland.node.config.FederationFile;
 import interisland.node.config.Labels;
+import interisland.node.site.Keepalived;
 import interisland.node.site.Site;
 import interisland.tools.client.ApiException;
 import interisland.tools.client.Wording;
@@ -142,6 +143,7 @@ final class SiteCommands {
               (suffixes.isEmpty() ? List.of(name) : suffixes)
                   .stream().map(Name::of).distinct().toList(),
               List.of(own),
+              Keepalived.NONE,
               ports.numbers(),
               null,
               List.of(),
