@@ -18,7 +18,9 @@ from clients import now
 
 NODE_FAULTS = [
     "kill",
+    "stop",
     "pause",
+    "lossy",
     "cut",
     "oneway",
     "pair",
@@ -99,7 +101,7 @@ class Operator:
             os.kill(self.c.nodes[node]["pid"], signal.SIGKILL)
             os.waitpid(self.c.nodes[node]["pid"], 0)
         faults = set(self.options.faults)
-        if {"cut", "oneway", "pair"} & faults:
+        if {"cut", "oneway", "pair", "lossy"} & faults:
             self.nft(
                 "table inet t {\n"
                 + "".join(f"chain {island} {{\n}}\n" for island in world.WHOLE)
@@ -187,12 +189,13 @@ class Operator:
     def rest(self, least, most):
         time.sleep(max(0, min(self.rng.uniform(least, most), (self.c.end - now()) / 1e6)))
 
-    def cut(self, island, pairs):
+    def cut(self, island, pairs, percent=100):
+        verdict = f"numgen random mod 100 < {percent} drop" if percent < 100 else "drop"
         peer = {node: self.c.nodes[node]["peer"].split(":")[1] for node in self.c.nodes}
         self.nft(
             "".join(
-                f"add rule inet t {island} ct mark {self.group[a]} ct direction original meta l4proto {{ tcp, udp }} th dport {peer[b]} drop\n"
-                f"add rule inet t {island} ct mark {self.group[b]} ct direction reply meta l4proto {{ tcp, udp }} th sport {peer[a]} drop\n"
+                f"add rule inet t {island} ct mark {self.group[a]} ct direction original meta l4proto {{ tcp, udp }} th dport {peer[b]} {verdict}\n"
+                f"add rule inet t {island} ct mark {self.group[b]} ct direction reply meta l4proto {{ tcp, udp }} th sport {peer[a]} {verdict}\n"
                 for a, b in pairs
             )
         )
@@ -216,6 +219,12 @@ class Operator:
                     shutil.rmtree(data)
                     os.rename(f"{data}.old", data) if what == "old" else data.mkdir(0o700)
                     self.sync(node)
+                self.start(node)
+            elif what == "stop":
+                process = self.processes.pop(node)
+                process.terminate()
+                process.wait(30)
+                self.rest(0.1, 2)
                 self.start(node)
             elif what in ("power", "powerall"):
                 self.cut_power(struck)
@@ -245,16 +254,17 @@ class Operator:
                 self.processes[node].send_signal(signal.SIGSTOP)
                 self.rest(0.2, 7)
                 self.processes[node].send_signal(signal.SIGCONT)
-            elif what in ("cut", "oneway", "pair"):
+            elif what in ("cut", "oneway", "pair", "lossy"):
                 out, back = [(node, other) for other in others], [(other, node) for other in others]
                 facts["pairs"] = (
                     out + back
-                    if what == "cut"
+                    if what in ("cut", "lossy")
                     else self.rng.choice([out, back, out[:1], back[:1]])
                     if what == "oneway"
                     else out[:1] + back[:1]
                 )
-                self.cut(island, facts["pairs"])
+                percent = self.rng.choice([2, 5, 30]) if what == "lossy" else 100
+                self.cut(island, facts["pairs"], percent)
                 facts["from"] = now()
                 self.rest(1, 7)
                 facts["to"] = now()

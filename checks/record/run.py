@@ -28,6 +28,7 @@ PLANS = {
     "crashes": "--faults=kill,pause,cut,oneway,pair,killall,link,relay",
     "disks": "--faults=empty,old,full,fullall,kill",
     "members": "--faults=member,kill,pause,oneway",
+    "gray": "--faults=slow,lossy,stop,kill",
     "drain": "--faults=drain,turns --strike=mars --rest=2,6",
     "overload": "--faults=kill --strike=mars --overload=150000 --seconds=60",
     "orders": "--faults=subscribe,refill,drop,preload,hide,move,calloff,remove,override,load,backup",

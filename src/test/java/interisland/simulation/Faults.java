@@ -12,7 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -47,8 +48,15 @@ final class Faults {
     SUBSCRIPTION_CHANGE,
     RESTORE,
     PLAN_CHANGE,
-    KEY_ROTATION
+    KEY_ROTATION,
+    SLOW_DISK,
+    LOSSY_PEER,
+    PLANNED_STOP
   }
+
+  /** These have a generator of their own, so a seed that draws none is not changed by them. */
+  private static final List<Kind> GRAY =
+      List.of(Kind.SLOW_DISK, Kind.LOSSY_PEER, Kind.PLANNED_STOP);
 
   static final long NEARLY_FULL_BYTES = 100 << 20;
   private static final long ROOMY_BYTES = 1L << 40;
@@ -72,19 +80,25 @@ final class Faults {
   private final World world;
   private final Workload workload;
   private final RandomGenerator random;
-  private final Set<Runnable> undos = new LinkedHashSet<>();
+  private final SequencedSet<Runnable> undos = new LinkedHashSet<>();
   private final Map<Machine, MemoryDisk> copies = new HashMap<>();
   private final Map<Site, Machine> forgetful = new HashMap<>();
   private final Map<Site, Long> changingUntil = new HashMap<>();
   private boolean cutAtNextPromise;
 
-  Faults(Trial trial) {
+  Faults(Trial trial, long seed) {
     this.trial = trial;
     world = trial.world;
     workload = trial.layout.workload;
     random = world.random;
     double share = workload.pick(List.of(0.1, 0.25, 0.5, 1.0));
-    Stream.of(Kind.values()).filter(_ -> random.nextDouble() < share).forEach(kinds::add);
+    Stream.of(Kind.values())
+        .filter(kind -> !GRAY.contains(kind) && random.nextDouble() < share)
+        .forEach(kinds::add);
+    SplittableRandom forGray = new SplittableRandom(seed ^ 0x67726179L);
+    if (forGray.nextInt(4) == 0) {
+      GRAY.stream().filter(_ -> forGray.nextInt(3) > 0).forEach(kinds::add);
+    }
     if (kinds.contains(Kind.RESTORE)) {
       // A restored island trusts the clocks to say when its replicas are current, and a backup
       // from before a rotation needs its key to be entered by hand.
@@ -115,8 +129,9 @@ final class Faults {
   void heal() {
     cutAtNextPromise = false;
     world.run(0);
-    List.copyOf(undos).forEach(Runnable::run);
-    undos.clear();
+    while (!undos.isEmpty()) {
+      undos.removeFirst().run();
+    }
   }
 
   /** Whether an order to change members may still take effect. */
@@ -162,6 +177,18 @@ final class Faults {
                   site.setNoise(
                       random.nextDouble(0.2), random.nextDouble(0.05), random.nextInt(2000)),
               () -> site.setNoise(0, 0, 0));
+      case SLOW_DISK -> {
+        MemoryDisk disk = machine.disk;
+        int syncMs = random.nextInt(20, 500);
+        disk.onSync(() -> world.scheduler.spend(syncMs));
+        undo(machine + "'s syncs no longer take " + syncMs + " ms", () -> disk.onSync(() -> {}));
+      }
+      case LOSSY_PEER ->
+          disturb(
+              site,
+              () -> site.lan.setLossAt(machine.address, random.nextDouble(0.3)),
+              () -> site.lan.setLossAt(machine.address, 0));
+      case PLANNED_STOP -> stop(machine);
       case CLOCK_JUMP -> jumpClocks(List.of(machine));
       case ISLAND_CLOCK_JUMP -> jumpClocks(List.copyOf(site.machines()));
       case OLD_DISK, EMPTY_DISK, DAMAGED_DISK -> forget(kind, machine);
@@ -212,6 +239,22 @@ final class Faults {
   private void crash(Machine machine) {
     machine.kill();
     undo(machine + " is started", machine::start);
+  }
+
+  /** The process ends at any moment of its hand-over, as when a service manager loses patience. */
+  private void stop(Machine machine) {
+    if (machine.isUp()) {
+      Life life = machine.life();
+      machine.gateway().cluster().standAside(true);
+      undo(
+          machine + " stops",
+          600,
+          () -> {
+            if (life.isAlive()) {
+              crash(machine);
+            }
+          });
+    }
   }
 
   private void disturb(Site site, Runnable fault, Runnable cure) {

@@ -195,8 +195,9 @@ public final class Machine {
     site.attach(this).listen(peerPort);
   }
 
+  /** Also while one of its threads waits for a slow disk. */
   boolean isPaused() {
-    return paused;
+    return paused || (isUp() && life().threads().stream().anyMatch(Scheduler.Host::isBusy));
   }
 
   public boolean isUp() {

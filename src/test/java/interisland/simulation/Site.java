@@ -42,7 +42,6 @@ public final class Site {
   private final Map<String, Machine> listening = new HashMap<>();
   private List<Member> voters;
   private long votersAt;
-  private double fenceLoss;
 
   Site(World world, Blueprint.Island blueprint) {
     this.world = world;
@@ -189,12 +188,12 @@ public final class Site {
   void setNoise(double loss, double late, long lateMs) {
     lan.setLoss(loss);
     lan.setLateCopies(late, lateMs);
-    fenceLoss = loss;
   }
 
   /** The fence's datagrams meet the same cuts as the log's messages, but keep no order. */
   void carryFence(Machine from, String address, byte[] datagram) {
     world.record(datagram);
+    double fenceLoss = lan.lossBetween(from.address, address);
     if (!lan.isCut(from.address, address)
         && listening.containsKey(address)
         && (fenceLoss == 0 || world.random.nextDouble() >= fenceLoss)) {

@@ -78,6 +78,11 @@ public final class Scheduler {
       longestNanos = Math.max(longestNanos, took);
     }
 
+    /** See {@link Scheduler#spend}. */
+    public boolean isBusy() {
+      return busyUntil > nanos;
+    }
+
     public void pause() {
       paused = true;
     }

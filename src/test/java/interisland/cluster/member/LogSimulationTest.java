@@ -79,6 +79,10 @@ class LogSimulationTest {
     private final RandomGenerator random;
     private final Map<Node, MemoryDisk> copies = new HashMap<>();
     private final boolean changesMembers;
+
+    /** Whether disks also turn slow, and nodes stand aside. */
+    private final boolean isGray;
+
     private Node amnesiac;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
 
@@ -91,6 +95,7 @@ class LogSimulationTest {
       island.commandNanos = commandNanos;
       random = island.random;
       changesMembers = seed % 2 == 0;
+      isGray = seed % 7 > 4;
     }
 
     /** Returns the final state's hash. */
@@ -131,7 +136,16 @@ class LogSimulationTest {
     }
 
     private void strike(Node node) {
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(isGray ? 25 : 20)) {
+        case 20, 21, 22 -> {
+          int syncMs = random.nextInt(20, 700);
+          node.disk.onSync(() -> island.scheduler.spend(syncMs));
+        }
+        case 23, 24 -> {
+          if (node.up) {
+            node.log.standAside(random.nextInt(3) > 0);
+          }
+        }
         case 0 -> node.kill();
         case 1 -> node.restartOn(node.disk);
         case 2 -> node.hosts().forEach(Scheduler.Host::pause);
@@ -202,6 +216,7 @@ class LogSimulationTest {
 
     private void revive(Node node) {
       node.disk.setFreeBytes(1L << 40);
+      node.disk.onSync(() -> {});
       if (node.up) {
         node.hosts().forEach(Scheduler.Host::resume);
       } else {

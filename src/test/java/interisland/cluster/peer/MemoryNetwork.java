@@ -26,6 +26,7 @@ public final class MemoryNetwork {
   private final Set<Route> cuts = new HashSet<>();
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 500_000;
+  private final Map<String, Double> lossAt = new HashMap<>();
   private double loss;
   private double late;
   private long lateMs;
@@ -76,6 +77,15 @@ public final class MemoryNetwork {
     loss = fraction;
   }
 
+  /** As with a bad cable, for all that goes to or from one address. */
+  public void setLossAt(String address, double fraction) {
+    lossAt.put(address, fraction);
+  }
+
+  public double lossBetween(String from, String to) {
+    return Math.max(loss, Math.max(lossAt.getOrDefault(from, 0.0), lossAt.getOrDefault(to, 0.0)));
+  }
+
   /** This fraction of messages, lost or not, also arrive out of order, up to this late. */
   public void setLateCopies(double fraction, long maxMs) {
     late = fraction;
@@ -110,7 +120,7 @@ public final class MemoryNetwork {
     }
     lastSent.put(route, message);
     Runnable delivery = () -> receivers.getOrDefault(route.to(), _ -> {}).accept(message);
-    if (random.nextDouble() >= loss) {
+    if (random.nextDouble() >= lossBetween(route.from(), route.to())) {
       long arrival =
           lastArrival.merge(
               route, wire.nanos() + random.nextLong(minDelayNanos, maxDelayNanos + 1), Math::max);
