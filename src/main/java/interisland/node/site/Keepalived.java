@@ -19,9 +19,44 @@ public record Keepalived(List<InetAddress> addresses, String device) {
   private static final int TOP_PRIORITY = 200;
   private static final int PRIORITY_STEP = 10;
 
-  /** All that {@code packaging/keepalived.conf} has between its heading and its address. */
-  private static final String CHECKS =
-      """
+  public Keepalived {
+    if (!device.matches("[A-Za-z0-9_.@-]{1,15}")) {
+      throw Refusal.invalid("--interface " + device + " is not the name of a network interface");
+    }
+    if (Set.copyOf(addresses).size() < addresses.size()) {
+      throw Refusal.invalid("each --floating address must be different");
+    }
+  }
+
+  /** Refuses addresses that these gateways could not hold. */
+  public void requireFor(List<InetAddress> hosts) {
+    if (!addresses.isEmpty() && (hosts.size() < 2 || addresses.size() > hosts.size())) {
+      throw Refusal.invalid("--floating needs several gateways, and at most one address for each");
+    }
+    if (addresses.stream().anyMatch(hosts::contains)) {
+      throw Refusal.invalid("a --floating address must not be a --host");
+    }
+  }
+
+  /** Where a gateway at this host listens for DNS, so that it is reached at these addresses too. */
+  InetAddress listening(InetAddress host) {
+    boolean six =
+        host instanceof Inet6Address || addresses.stream().anyMatch(Inet6Address.class::isInstance);
+    return addresses.isEmpty() ? host : InetAddress.ofLiteral(six ? "::" : "0.0.0.0");
+  }
+
+  /** The file of one gateway of so many. An address goes to the next gateway that is well. */
+  String file(int gateway, int gateways, int httpPort) {
+    StringBuilder text = new StringBuilder(checks(httpPort));
+    for (int home = 0; home < addresses.size(); home++) {
+      text.append(
+          instance(home, TOP_PRIORITY - PRIORITY_STEP * Math.floorMod(gateway - home, gateways)));
+    }
+    return text.toString();
+  }
+
+  private static String checks(int httpPort) {
+    return """
       global_defs {
           vrrp_version 3
           vrrp_priority -20
@@ -54,10 +89,12 @@ public record Keepalived(List<InetAddress> addresses, String device) {
           init_fail
           weight -100
       }
-      """;
-
-  private static final String INSTANCE =
       """
+        .formatted(httpPort);
+  }
+
+  private String instance(int home, int priority) {
+    return """
 
       vrrp_instance interisland_%d {
           interface %s
@@ -72,46 +109,8 @@ public record Keepalived(List<InetAddress> addresses, String device) {
               prompt
           }
       }
-      """;
-
-  public Keepalived {
-    if (!device.matches("[A-Za-z0-9_.@-]{1,15}")) {
-      throw Refusal.invalid("--interface " + device + " is not the name of a network interface");
-    }
-    if (Set.copyOf(addresses).size() < addresses.size()) {
-      throw Refusal.invalid("each --floating address must be different");
-    }
-  }
-
-  /** Refuses addresses that these gateways could not hold. */
-  public void requireFor(List<InetAddress> hosts) {
-    if (!addresses.isEmpty() && (hosts.size() < 2 || addresses.size() > hosts.size())) {
-      throw Refusal.invalid("--floating needs several gateways, and at most one address for each");
-    }
-    if (addresses.stream().anyMatch(hosts::contains)) {
-      throw Refusal.invalid("a --floating address must not be a --host");
-    }
-  }
-
-  /** Where a gateway at this host listens for DNS, so that it is reached at these addresses too. */
-  InetAddress listening(InetAddress host) {
-    boolean six =
-        host instanceof Inet6Address || addresses.stream().anyMatch(Inet6Address.class::isInstance);
-    return addresses.isEmpty() ? host : InetAddress.ofLiteral(six ? "::" : "0.0.0.0");
-  }
-
-  /** The file of one gateway of so many. An address goes to the next gateway that is well. */
-  String file(int gateway, int gateways, int httpPort) {
-    StringBuilder text = new StringBuilder(CHECKS.formatted(httpPort));
-    for (int home = 0; home < addresses.size(); home++) {
-      text.append(
-          INSTANCE.formatted(
-              home + 1,
-              device,
-              FIRST_ROUTER + home,
-              TOP_PRIORITY - PRIORITY_STEP * Math.floorMod(gateway - home, gateways),
-              addresses.get(home).getHostAddress()));
-    }
-    return text.toString();
+      """
+        .formatted(
+            home + 1, device, FIRST_ROUTER + home, priority, addresses.get(home).getHostAddress());
   }
 }

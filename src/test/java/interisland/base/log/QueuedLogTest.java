@@ -16,7 +16,7 @@ class QueuedLogTest {
   private final ByteArrayOutputStream read =
       new ByteArrayOutputStream() {
         @Override
-        public void write(byte[] bytes, int offset, int length) {
+        public synchronized void write(byte[] bytes, int offset, int length) {
           reading.join();
           super.write(bytes, offset, length);
         }
