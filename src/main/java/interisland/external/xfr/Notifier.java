@@ -7,7 +7,7 @@ import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.replication.feed.Feeds;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -65,13 +65,7 @@ public final class Notifier {
 
   /** Starts to follow changes to the zones. */
   public void start(Ledger ledger, Feeds feeds) {
-    feeds.listen(
-        new FeedListener.Adapter() {
-          @Override
-          public void zoneChanged(Name apex) {
-            changed(apex);
-          }
-        });
+    feeds.events().listen(FeedEvent.ZoneChanged.class, event -> changed(event.apex()));
     start(ledger);
   }
 

@@ -14,7 +14,7 @@ import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.zones.OwnZones;
 import interisland.replication.feed.Feeds;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.partial.Partials;
 import interisland.ticket.Tickets;
 import interisland.zone.journal.Ledger;
@@ -69,13 +69,7 @@ public record Island(
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     transport.onRollback(tickets::wentBack);
     transport.yieldWhile(tickets::foldsLag);
-    feeds.listen(
-        new FeedListener.Adapter() {
-          @Override
-          public void formedAgain() {
-            tickets.restored();
-          }
-        });
+    feeds.events().listen(FeedEvent.FormedAgain.class, _ -> tickets.restored());
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
     ceilings.connect(outside::renumber);
@@ -94,13 +88,9 @@ public record Island(
     SerialGuard guard =
         state.add(
             new SerialGuard(state, ledger, suffixes, suffixes.local()::everHad, feeds::released));
-    feeds.listen(
-        new FeedListener.Adapter() {
-          @Override
-          public void servedStale(String origin, long time) {
-            guard.acceptUnconfirmed(origin);
-          }
-        });
+    feeds
+        .events()
+        .listen(FeedEvent.ServedStale.class, event -> guard.acceptUnconfirmed(event.origin()));
     OrderHistory orders = state.add(new OrderHistory(state, updates.lastChanges()));
     return new Island(
         state, directory, ledger, suffixes, updates, ceilings, transport, feeds, partials, tickets,

@@ -4,7 +4,8 @@ import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.move.LongPapers;
 import interisland.replication.feed.publish.HubQuestions;
@@ -52,7 +53,7 @@ final class Sessions implements Transport.Reader {
   private final Inbox inbox;
   private final Handover handover;
   private final Hearing hearing;
-  private final FeedListener listener;
+  private final FeedEvents events;
 
   Sessions(
       Context context,
@@ -63,7 +64,7 @@ final class Sessions implements Transport.Reader {
       Inbox inbox,
       Handover handover,
       Hearing hearing,
-      FeedListener listener) {
+      FeedEvents events) {
     this.context = context;
     this.registry = registry;
     this.serving = serving;
@@ -72,7 +73,7 @@ final class Sessions implements Transport.Reader {
     this.inbox = inbox;
     this.handover = handover;
     this.hearing = hearing;
-    this.listener = listener;
+    this.events = events;
   }
 
   Transport.Reader reader(SessionStream lane) {
@@ -325,7 +326,7 @@ final class Sessions implements Transport.Reader {
       context.directory().restored();
       settings.restoredAt = context.replica().time();
       registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
-      listener.formedAgain();
+      events.tell(new FeedEvent.FormedAgain());
     }
   }
 

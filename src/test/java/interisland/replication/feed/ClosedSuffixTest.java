@@ -12,7 +12,7 @@ import interisland.external.xfr.Server;
 import interisland.origin.suffixes.Resume;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.partial.Partials;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -77,13 +77,7 @@ class ClosedSuffixTest {
   void theServedNamesAreLookedAtAgainWhenAnOwnClaimChanges() {
     start();
     List<Name> heard = new ArrayList<>();
-    earth.feeds.listen(
-        new FeedListener.Adapter() {
-          @Override
-          public void hidingChanged(Name apex) {
-            heard.add(apex);
-          }
-        });
+    earth.feeds.events().listen(FeedEvent.HidingChanged.class, event -> heard.add(event.apex()));
 
     sea.replan(sea.giving("depot", "earth"));
 

@@ -8,7 +8,7 @@ import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.feed.model.ToldList;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
@@ -149,13 +149,12 @@ class LongListTest {
   void anOrderAboutEveryZoneIsCarriedOutInSlices() {
     fill(earth, 0, ZONES);
     Map<Long, Integer> zonesByEntry = new HashMap<>();
-    earth.feeds.listen(
-        new FeedListener.Adapter() {
-          @Override
-          public void hidingChanged(Name apex) {
-            zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum);
-          }
-        });
+    earth
+        .feeds
+        .events()
+        .listen(
+            FeedEvent.HidingChanged.class,
+            _ -> zonesByEntry.merge(earth.replica.state.position(), 1, Integer::sum));
 
     earth.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
     sea.run(5000);

@@ -2,7 +2,8 @@ package interisland.replication.feed.move;
 
 import interisland.dns.Name;
 import interisland.origin.zones.FollowedPlaces;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.registry.Caveats;
 import interisland.replication.feed.registry.Papers;
@@ -15,8 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every island from denying the names that a primary has, and this island lacks. */
-public record Arrivals(
-    Context context, Supplier<Tenures> tenures, Hiding hiding, Consumer<FeedListener> listen)
+public record Arrivals(Context context, Supplier<Tenures> tenures, Hiding hiding, FeedEvents events)
     implements FollowedPlaces {
   @Override
   public @Nullable Predicate<byte[]> promise(Name apex) {
@@ -55,12 +55,6 @@ public record Arrivals(
 
   @Override
   public void onReceived(Consumer<Name> listener) {
-    listen.accept(
-        new FeedListener.Adapter() {
-          @Override
-          public void received(Name apex) {
-            listener.accept(apex);
-          }
-        });
+    events.listen(FeedEvent.Received.class, event -> listener.accept(event.apex()));
   }
 }

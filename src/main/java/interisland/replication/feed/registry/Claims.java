@@ -5,7 +5,8 @@ import interisland.dns.Name;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.state.RemnantList.Heir;
 import interisland.replication.feed.wire.Context;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class Claims {
   private final Context context;
   private final Registry registry;
-  private final FeedListener listener;
+  private final FeedEvents events;
 
   /** What the present log entry has made due. */
   private boolean reviewDue;
@@ -52,11 +53,11 @@ public final class Claims {
   /** The origins that have lingering caveats, and perhaps others. */
   private final NavigableSet<String> withLingering = new TreeSet<>();
 
-  Claims(Context context, Registry registry, FeedListener listener) {
+  Claims(Context context, Registry registry, FeedEvents events) {
     withLingering.addAll(registry.feeds.keySet());
     this.context = context;
     this.registry = registry;
-    this.listener = listener;
+    this.events = events;
   }
 
   public void reviewSoon() {
@@ -135,7 +136,7 @@ public final class Claims {
   /** Lets the zone deny the caveat's names again, and wakes their tickets. */
   void lift(Caveat caveat) {
     context.editor().setCaveat(caveat, false);
-    listener.zoneChanged(caveat.name());
+    events.zoneChanged(caveat.name());
   }
 
   private void reviewOnce(Replicas replicas, Serving serving) {
@@ -179,13 +180,14 @@ public final class Claims {
               || (registry.topology().federation.excerpt() != null
                   && isAwaitedFromAnother(after, name));
       if ((wakes && context.zone(name) == null) || (was != null && heldBackDenials(was))) {
-        listener.zoneChanged(name);
+        events.zoneChanged(name);
       }
       if (was != null && isOurs(was) && was.uncharted()) {
         registry.tenures.changed(); // requests for absent names were parked
       }
       if (isOurs(was) || isOurs(after.claim(name))) {
-        listener.hidingChanged(name); // a zone of ours above it may now say more or less
+        events.tell(
+            new FeedEvent.HidingChanged(name)); // a zone of ours above it may now say more or less
       }
     }
     context
@@ -194,7 +196,7 @@ public final class Claims {
         .all()
         .filter(
             apex -> changed.stream().anyMatch(name -> name.isWithin(apex) || apex.isWithin(name)))
-        .forEach(listener::zoneChanged);
+        .forEach(events::zoneChanged);
   }
 
   /** Whether names outside local zones may have missed for {@link UnknownCuts} under a claim. */

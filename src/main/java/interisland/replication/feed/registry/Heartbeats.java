@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.state.Intake;
@@ -45,7 +46,7 @@ public final class Heartbeats {
   private final Replicas replicas;
   private final Branches branches;
   private final Supplier<Registry> registry;
-  private final FeedListener listener;
+  private final FeedEvents events;
 
   public Heartbeats(
       Context context,
@@ -53,13 +54,13 @@ public final class Heartbeats {
       Replicas replicas,
       Branches branches,
       Supplier<Registry> registry,
-      FeedListener listener) {
+      FeedEvents events) {
     this.context = context;
     this.serving = serving;
     this.replicas = replicas;
     this.branches = branches;
     this.registry = registry;
-    this.listener = listener;
+    this.events = events;
   }
 
   public void take(Feed feed, SignedHeartbeat beat, Catalog.Change change) {
@@ -103,7 +104,7 @@ public final class Heartbeats {
       confirmRestore(feed, feed.heartbeat.madeAfter().time());
       branches.review(feed);
       if (first) {
-        listener.listed(feed.origin);
+        events.tell(new FeedEvent.Listed(feed.origin));
       }
     }
   }

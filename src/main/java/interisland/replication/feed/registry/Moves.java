@@ -7,7 +7,8 @@ import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
@@ -35,10 +36,10 @@ public final class Moves {
 
   private final Context context;
   private final Registry registry;
-  private final FeedListener listener;
+  private final FeedEvents events;
 
-  Moves(Context context, Registry registry, FeedListener listener) {
-    this.listener = listener;
+  Moves(Context context, Registry registry, FeedEvents events) {
+    this.events = events;
     this.context = context;
     this.registry = registry;
     findCeded();
@@ -87,7 +88,7 @@ public final class Moves {
           .forEach(
               subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
     }
-    listener.suffixesMoved();
+    events.tell(new FeedEvent.SuffixesMoved());
   }
 
   /** A reply can bring a partial replica before any list has named it. */
@@ -200,7 +201,7 @@ public final class Moves {
 
   /**
    * Removes a ceded zone once a later holder has that very version. A zone from a primary is left
-   * to the listener.
+   * as an event.
    */
   public void received(String island, Control.Received receipt) {
     Name apex = receipt.apex();
@@ -211,7 +212,7 @@ public final class Moves {
       if (SerialGuard.isNumberedBy(context.island(), zone)) {
         new OwnSerials(context.replica(), context.ledger()).end(zone);
       } else {
-        listener.received(apex);
+        events.tell(new FeedEvent.Received(apex));
       }
     }
   }

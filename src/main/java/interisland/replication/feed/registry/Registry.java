@@ -11,7 +11,7 @@ import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Lineages;
@@ -159,7 +159,7 @@ public final class Registry {
 
   private final SortedSet<String> unreconciled = new TreeSet<>();
 
-  public Registry(Context context, Serving serving, FeedListener listener) {
+  public Registry(Context context, Serving serving, FeedEvents events) {
     this.serving = serving;
     this.context = context;
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
@@ -183,8 +183,8 @@ public final class Registry {
     withWithdrawn.putAll(feeds);
     withRemnants.putAll(feeds);
     tenures = new Tenures(context, this, settings.tenures);
-    claims = new Claims(context, this, listener);
-    moves = new Moves(context, this, listener);
+    claims = new Claims(context, this, events);
+    moves = new Moves(context, this, events);
   }
 
   @SuppressWarnings("ReferenceEquality") // comparing whole plans on every log entry would be slow

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.replication.feed.model.Feed;
-import interisland.replication.feed.model.FeedListener;
+import interisland.replication.feed.model.FeedEvent;
+import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.Floors;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.wire.Context;
@@ -27,13 +28,13 @@ public final class Replicas {
   private final Context context;
   private final Floors floors;
   private final Supplier<Claims> claims;
-  private final FeedListener listener;
+  private final FeedEvents events;
 
-  public Replicas(Context context, Supplier<Claims> claims, FeedListener listener) {
+  public Replicas(Context context, Supplier<Claims> claims, FeedEvents events) {
     this.context = context;
     floors = new Floors(context.store());
     this.claims = claims;
-    this.listener = listener;
+    this.events = events;
   }
 
   /**
@@ -83,7 +84,7 @@ public final class Replicas {
         .setInfo(
             apex,
             info.withWithheld(false).withConfirmedAt(Math.clamp(info.confirmedAt(), 0, time)));
-    listener.zoneChanged(apex);
+    events.zoneChanged(apex);
   }
 
   /** Stops showing a zone that is set aside. It can still be exported. */
@@ -92,7 +93,7 @@ public final class Replicas {
       return;
     }
     context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
-    listener.zoneChanged(apex);
+    events.zoneChanged(apex);
     Listing listing = feed.forks.isCarried(apex) ? feed.catalog.get(apex) : null;
     if (listing != null && feed.declines(listing)) {
       feed.endSession(); // its copy may be on the way
@@ -106,7 +107,7 @@ public final class Replicas {
   void showCarried(Feed feed, Name apex) {
     if (!feed.recovery.followsRestore()) {
       context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(false));
-      listener.zoneChanged(apex);
+      events.zoneChanged(apex);
     }
   }
 
@@ -117,23 +118,23 @@ public final class Replicas {
       Zone zone = feed.held(id);
       if (zone != null) {
         context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
-        listener.zoneChanged(zone.apex());
+        events.zoneChanged(zone.apex());
       }
     }
   }
 
   /** Places every zone again, after the patterns or the suffixes changed. */
   void placeAll(Feed feed) {
-    listener.turningPartial(
-        feed.origin,
-        feed.catalog.all().stream()
-            .filter(
-                listing ->
-                    isEntitled(feed, listing.apex())
-                        && mustShrink(feed, listing)
-                        && keepsNames(feed, listing))
-            .map(Listing::apex)
-            .toList());
+    events.tell(
+        new FeedEvent.TurningPartial(
+            feed.catalog.all().stream()
+                .filter(
+                    listing ->
+                        isEntitled(feed, listing.apex())
+                            && mustShrink(feed, listing)
+                            && keepsNames(feed, listing))
+                .map(Listing::apex)
+                .toList()));
     feed.catalog.all().forEach(listing -> place(feed, listing));
   }
 
@@ -217,9 +218,9 @@ public final class Replicas {
       return;
     }
     if (keeps && requireNonNull(context.zone(apex)).head().sequence() == head.sequence()) {
-      listener.turnedPartial(before, apex);
+      events.tell(new FeedEvent.TurnedPartial(before, apex));
     }
-    listener.zoneChanged(apex);
+    events.zoneChanged(apex);
   }
 
   /**
@@ -242,23 +243,20 @@ public final class Replicas {
   /** Whether a copy must wait, as the names that it would replace may be of another history. */
   public boolean awaitsComparison(Feed feed, Name apex) {
     Zone zone = context.zone(apex);
-    return zone != null
-        && !zone.whole()
-        && zone.size() > 0
-        && listener.isSuspect(feed.origin, apex);
+    return zone != null && !zone.whole() && zone.size() > 0 && events.isSuspect(feed.origin, apex);
   }
 
   /** Shows a withdrawn zone that is listed again, unless a restore of this island withholds it. */
   private void reinstate(Feed feed, Zone zone) {
     if (feed.forks.reinstate(zone.apex()) && !feed.recovery.isUnderWay()) {
       context.editor().setInfo(zone.apex(), zone.info().withWithheld(false));
-      listener.zoneChanged(zone.apex());
+      events.zoneChanged(zone.apex());
     }
   }
 
   void makePartial(Feed feed, Listing listing, long sequence) {
     empty(feed, listing, sequence);
-    listener.zoneChanged(listing.apex());
+    events.zoneChanged(listing.apex());
   }
 
   private void empty(Feed feed, Listing listing, long sequence) {
@@ -293,7 +291,7 @@ public final class Replicas {
   /** Empties a withheld partial replica, so that its names are sent afresh. It keeps its floor. */
   void askAgain(Zone zone) {
     context.editor().installPartial(zone.apex(), zone.info(), zone.head());
-    listener.zoneChanged(zone.apex());
+    events.zoneChanged(zone.apex());
   }
 
   /** Empties a partial replica, which then takes any sequence. */
@@ -307,7 +305,7 @@ public final class Replicas {
           .editor()
           .installPartial(
               apex, new ZoneInfo(feed.origin, zone.info().staleAfterMs(), 0, false, true), start);
-      listener.zoneChanged(apex);
+      events.zoneChanged(apex);
     }
   }
 
@@ -331,7 +329,7 @@ public final class Replicas {
         context.editor().remove(apex);
       }
       claims.get().replicaGone(apex);
-      listener.zoneChanged(apex);
+      events.zoneChanged(apex);
     }
   }
 
@@ -409,7 +407,7 @@ public final class Replicas {
     feed.touched.add(id);
     refresh(feed, listing);
     if (confirmed || requireNonNull(context.zone(listing.apex())).info().withheld()) {
-      listener.zoneChanged(listing.apex());
+      events.zoneChanged(listing.apex());
     }
   }
 
@@ -455,7 +453,7 @@ public final class Replicas {
     if (!info.equals(zone.info())) {
       context.editor().setInfo(listing.apex(), info);
       if (withheld != zone.info().behind()) {
-        listener.zoneChanged(listing.apex());
+        events.zoneChanged(listing.apex());
       }
     }
   }
