@@ -15,12 +15,12 @@ record Description(
 
   static Description read(ByteReader in) {
     Name apex = Name.fromWire(in.sized());
-    ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64(), false);
+    ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64());
     int flags = in.u8();
     return new Description(
         apex,
         shown
-            .withWithheld((flags & 1) != 0)
+            .withReasons(flags & Behind.ALL_BITS)
             .withBarred((flags & 2) != 0)
             .withUnsound((flags & 4) != 0),
         new Head(in.u64(), in.u64(), in.sized(), in.sized()),
@@ -30,7 +30,7 @@ record Description(
 
   ByteWriter write(ByteWriter out) {
     out.sized(apex.wire()).text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
-    out.u8((info.behind() ? 1 : 0) | (info.barred() ? 2 : 0) | (info.unsound() ? 4 : 0));
+    out.u8(info.reasons() | (info.barred() ? 2 : 0) | (info.unsound() ? 4 : 0));
     out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
     out.u8(summary.whole() ? 1 : 0).u64(summary.size());
     out.u64(summary.cutLengths()).u64(summary.wildcardLengths());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * takes its changes back. The state loop owns it.
  */
 public final class Revision {
-  private static final ZoneInfo UNSHOWN = new ZoneInfo("", 0, 0, true);
+  private static final ZoneInfo UNSHOWN = new ZoneInfo("", 0, 0).with(Behind.UNSTATED, true);
 
   private final Contents contents;
   private final NameTable base;

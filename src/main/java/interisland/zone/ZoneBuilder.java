@@ -26,7 +26,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   private static final int HEAP_BYTES_A_RECORD = 64;
 
-  private static final ZoneInfo NO_INFO = new ZoneInfo("", 0, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo NO_INFO = new ZoneInfo("", 0, ZoneInfo.WITH_ORIGIN);
   private static final Head NO_HEAD = new Head(0, 0, new byte[0], new byte[0]);
 
   private final Name apex;

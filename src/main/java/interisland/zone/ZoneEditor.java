@@ -77,8 +77,11 @@ public interface ZoneEditor {
 
   void advance(Name apex, Rr soa, Head head);
 
-  /** Sets a zone's info, but for {@link ZoneInfo#barred} and {@link ZoneInfo#unsound}. */
+  /** Sets a zone's info, but for all that makes it {@linkplain ZoneInfo#withheld withheld}. */
   void setInfo(Name apex, ZoneInfo info);
+
+  /** Sets or ends one reason why a zone is behind. It is shown once none is left. */
+  void withhold(Name apex, Behind reason, boolean holds);
 
   void bar(Name apex, boolean barred);
 

@@ -9,7 +9,7 @@ import interisland.base.time.AgreedTime;
  * @param staleAfterMs the staleness bound
  * @param confirmedAt the mission time from which its age runs, {@link #WITH_ORIGIN} or {@link
  *     #WITH_REPLIES}
- * @param behind true until the zone has caught up with what may have been shown of its history
+ * @param reasons the bits of the reasons why it is {@link Behind}
  * @param barred true while its serial is older than one that was shown of another history
  * @param unsound true while its records do not fit the digest in its head
  */
@@ -17,7 +17,7 @@ public record ZoneInfo(
     String origin,
     long staleAfterMs,
     long confirmedAt,
-    boolean behind,
+    int reasons,
     boolean barred,
     boolean unsound) {
   /** The zone is as fresh as its origin's last heartbeat, so an idle zone needs no upkeep. */
@@ -38,13 +38,14 @@ public record ZoneInfo(
     return origin + " ahead";
   }
 
-  public ZoneInfo(String origin, long staleAfterMs, long confirmedAt, boolean behind) {
-    this(origin, staleAfterMs, confirmedAt, behind, false);
+  /** Of a zone that is shown. */
+  public ZoneInfo(String origin, long staleAfterMs, long confirmedAt) {
+    this(origin, staleAfterMs, confirmedAt, 0, false, false);
   }
 
-  public ZoneInfo(
-      String origin, long staleAfterMs, long confirmedAt, boolean behind, boolean barred) {
-    this(origin, staleAfterMs, confirmedAt, behind, barred, false);
+  /** Whether the zone has yet to catch up with what may have been shown of its history. */
+  public boolean behind() {
+    return reasons != 0;
   }
 
   public boolean isStaleAt(long ageMs) {
@@ -69,23 +70,30 @@ public record ZoneInfo(
 
   /** Whether every lookup must miss. */
   public boolean withheld() {
-    return behind || barred || unsound;
+    return behind() || barred || unsound;
   }
 
   public ZoneInfo withConfirmedAt(long time) {
-    return new ZoneInfo(origin, staleAfterMs, time, behind, barred, unsound);
+    return new ZoneInfo(origin, staleAfterMs, time, reasons, barred, unsound);
   }
 
-  /** Sets {@link #behind}. */
-  public ZoneInfo withWithheld(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, value, barred, unsound);
+  /**
+   * Sets or ends one reason. A zone that is installed already needs {@link ZoneEditor#withhold}.
+   */
+  public ZoneInfo with(Behind reason, boolean holds) {
+    return withReasons(
+        holds ? reasons | reason.bit : reasons & ~(reason.bit | Behind.UNSTATED.bit));
+  }
+
+  ZoneInfo withReasons(int bits) {
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, bits, barred, unsound);
   }
 
   public ZoneInfo withBarred(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, value, unsound);
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, reasons, value, unsound);
   }
 
   ZoneInfo withUnsound(boolean value) {
-    return new ZoneInfo(origin, staleAfterMs, confirmedAt, behind, barred, value);
+    return new ZoneInfo(origin, staleAfterMs, confirmedAt, reasons, barred, value);
   }
 }

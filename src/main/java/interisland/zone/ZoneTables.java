@@ -183,7 +183,16 @@ public final class ZoneTables implements ZoneEditor {
   @Override
   public void setInfo(Name apex, ZoneInfo info) {
     Held zone = change(apex);
-    zone.info = info.withBarred(zone.info.barred()).withUnsound(zone.info.unsound());
+    zone.info =
+        info.withReasons(zone.info.reasons())
+            .withBarred(zone.info.barred())
+            .withUnsound(zone.info.unsound());
+  }
+
+  @Override
+  public void withhold(Name apex, Behind reason, boolean holds) {
+    Held zone = change(apex);
+    zone.info = zone.info.with(reason, holds);
   }
 
   @Override

@@ -123,9 +123,7 @@ class BacklogWarmUpTest {
   private static Zones held(Zone zone, long confirmedAt) {
     ZoneTables tables = new ZoneTables();
     tables.install(
-        zone,
-        new ZoneInfo("earth", DAY, confirmedAt, false),
-        new Head(1, 1, new byte[0], new byte[0]));
+        zone, new ZoneInfo("earth", DAY, confirmedAt), new Head(1, 1, new byte[0], new byte[0]));
     return tables.snapshot();
   }
 

@@ -186,7 +186,7 @@ public final class Island implements ZoneLists {
 
   /** Adds or replaces an own zone, at serial 1. */
   public void create(String apex, String... records) {
-    ZoneInfo info = new ZoneInfo(name, STALE_AFTER_MS, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo(name, STALE_AFTER_MS, ZoneInfo.WITH_ORIGIN);
     replica.entry(() -> ledger.create(build(apex, 1, records), info, replica.state.epoch()));
   }
 

@@ -17,7 +17,7 @@ class CloggedIndexTest {
     assertThat(names.stream().map(Name::hash).distinct()).hasSize(1);
     ZoneTables tables = new ZoneTables();
     tables.installPartial(
-        APEX, new ZoneInfo("earth", 1, 1, false), new Head(1, 1, new byte[0], new byte[0]));
+        APEX, new ZoneInfo("earth", 1, 1), new Head(1, 1, new byte[0], new byte[0]));
     names.forEach(
         name -> tables.hold(APEX, name, new Verdict(Verdict.Kind.ABSENT, List.of(), List.of())));
     tables.save(folder.resolve("zones")).run();

@@ -27,7 +27,7 @@ class KnownBugsTest {
   private static int largestShard(List<Name> names) {
     ZoneTables tables = new ZoneTables();
     tables.installPartial(
-        APEX, new ZoneInfo("earth", 1, 1, false), new Head(1, 1, new byte[0], new byte[0]));
+        APEX, new ZoneInfo("earth", 1, 1), new Head(1, 1, new byte[0], new byte[0]));
     Verdict absent = new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
     names.forEach(name -> tables.hold(APEX, name, absent));
     TableZone zone = (TableZone) tables.snapshot().get(APEX);

@@ -43,7 +43,7 @@ class LargeNamesTest {
   private static ZoneTables holding(List<Name> names) {
     ZoneTables tables = new ZoneTables();
     tables.installPartial(
-        APEX, new ZoneInfo("earth", 1, 1, false), new Head(1, 1, new byte[0], new byte[0]));
+        APEX, new ZoneInfo("earth", 1, 1), new Head(1, 1, new byte[0], new byte[0]));
     for (Name name : names) {
       tables.hold(APEX, name, new Verdict(Verdict.Kind.EXISTS, records(name), List.of()));
     }

@@ -32,7 +32,7 @@ import org.xbill.DNS.Type;
 class LargeZoneFilesTest {
   private static final Name APEX = Name.of("earth.");
   private static final Name LAST = Name.of(SavedZones.OWN_FILE_NAMES + ".earth.");
-  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
   private static final Head HEAD = new Head(1, 2, new byte[] {3}, new byte[] {4});
 
   @TempDir private Path files;

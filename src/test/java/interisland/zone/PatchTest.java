@@ -77,7 +77,7 @@ class PatchTest {
     ZoneTables tables = new ZoneTables();
     tables.install(
         ZoneFiles.parse("earth. 60 SOA a. b. 1 1 1 1 1\nearth. 60 NS a.", "test"),
-        new ZoneInfo("earth", 1, 0, false),
+        new ZoneInfo("earth", 1, 0),
         new Head(1, 0, new byte[0], new byte[0]));
     var _ = tables.takeChanges();
     return tables;

@@ -28,7 +28,7 @@ class SigningTest {
 
   SigningTest() {
     Zone zone = ZoneFiles.parse("$ORIGIN earth.\n@ 60 SOA ns a 1 1 1 1 60\n@ 60 NS ns\n", "test");
-    tables.install(zone, new ZoneInfo("earth", 1, 1, false), HEAD);
+    tables.install(zone, new ZoneInfo("earth", 1, 1), HEAD);
   }
 
   @Test

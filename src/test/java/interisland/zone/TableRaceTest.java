@@ -18,7 +18,7 @@ import org.xbill.DNS.Type;
 /** Real threads read and save a table while its writer commits, takes back, tidies and frees. */
 class TableRaceTest {
   private static final Name APEX = Name.of("earth.");
-  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
   private static final Rr SOA = new Rr(APEX, Type.SOA, 60, new byte[22]);
   private static final int ROUNDS = Integer.getInteger("rounds", 40);
   private static final List<Name> NAMES =

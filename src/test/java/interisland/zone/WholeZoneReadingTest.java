@@ -115,8 +115,7 @@ class WholeZoneReadingTest {
   }
 
   private Zone install(Zone zone) {
-    tables.install(
-        zone, new ZoneInfo("earth", 1, 0, false), new Head(1, 0, new byte[0], new byte[0]));
+    tables.install(zone, new ZoneInfo("earth", 1, 0), new Head(1, 0, new byte[0], new byte[0]));
     return tables.snapshot().get(APEX);
   }
 }

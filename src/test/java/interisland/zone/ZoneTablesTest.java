@@ -35,7 +35,7 @@ import org.xbill.DNS.Type;
 
 class ZoneTablesTest {
   private static final Name APEX = Name.of("earth.");
-  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
   private static final Head HEAD = new Head(1, 2, new byte[] {3}, new byte[] {4});
   private static final Rr SOA = new Rr(APEX, Type.SOA, 60, new byte[22]);
   private static final Rr NS = new Rr(APEX, Type.NS, 60, Name.of("ns.luna.").wire());
@@ -249,7 +249,7 @@ class ZoneTablesTest {
             Kind.DELEGATED,
             List.of(new Rr(name.parent(), Type.NS, 5, name.wire())),
             List.of(new Rr(name, Type.A, 5, new byte[4])));
-    tables.installPartial(apex, INFO.withWithheld(true), HEAD);
+    tables.installPartial(apex, INFO.with(Behind.REPLIES, true), HEAD);
     tables.hold(apex, name, verdict);
     tables.setConfirmedAt("earth", 77);
     tables.setClaims(List.of(new Claim(apex, "luna", true)));

@@ -131,9 +131,7 @@ final class OutsideZone {
     replica
         .zones()
         .installPartial(
-            apex,
-            new ZoneInfo(replica.island(), way.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
-            head);
+            apex, new ZoneInfo(replica.island(), way.staleAfterMs(), ZoneInfo.WITH_ORIGIN), head);
     replica.zones().advance(apex, soa(way, serial), head);
     beginTiming();
   }
@@ -189,8 +187,7 @@ final class OutsideZone {
     replica
         .zones()
         .setInfo(
-            apex,
-            new ZoneInfo(replica.island(), way.staleAfterMs(), zone().info().confirmedAt(), false));
+            apex, new ZoneInfo(replica.island(), way.staleAfterMs(), zone().info().confirmedAt()));
     advance(soa(way, serial() + 1), zone().head().epoch());
     partials.changed(apex, List.of());
   }

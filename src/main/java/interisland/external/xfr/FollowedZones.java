@@ -19,6 +19,7 @@ import interisland.origin.zones.FollowedPlaces;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Uploads;
 import interisland.origin.zones.Uploads.Upload;
+import interisland.zone.Behind;
 import interisland.zone.NameRoom;
 import interisland.zone.Zone;
 import interisland.zone.ZoneEditor;
@@ -180,13 +181,13 @@ final class FollowedZones {
       boolean restated =
           old == null || source.member() == null || old.staleAfterMs() != source.staleAfterMs();
       long confirmedAt = old == null ? replica.time() : zone.info().confirmedAt();
+      // The primary numbers the zone from now on, so any wait for a serial is a wait for it.
+      replica.zones().withhold(source.apex(), Behind.SERIAL, false);
+      replica.zones().withhold(source.apex(), Behind.PRIMARY, zone.info().behind() || repeated);
       setInfo(
           source.apex(),
           new ZoneInfo(
-              replica.island(),
-              restated ? source.staleAfterMs() : bound(source),
-              confirmedAt,
-              zone.info().behind() || repeated));
+              replica.island(), restated ? source.staleAfterMs() : bound(source), confirmedAt));
     }
   }
 
@@ -212,7 +213,9 @@ final class FollowedZones {
     } else if (zone != null) {
       boolean waits = serials.stopFollowing(zone);
       lastUpdates.reassess(zone);
-      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN).withWithheld(waits));
+      replica.zones().withhold(apex, Behind.PRIMARY, false);
+      replica.zones().withhold(apex, Behind.SERIAL, waits);
+      setInfo(apex, zone.info().withConfirmedAt(ZoneInfo.WITH_ORIGIN));
     }
     settle(apex);
   }
@@ -290,7 +293,8 @@ final class FollowedZones {
     serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));
     // A restored island may have shown later serials, in the life that it lost.
     boolean withheld = confirmedAt == 0 && wasRestored.getAsBoolean();
-    ZoneInfo info = new ZoneInfo(replica.island(), bound(source), confirmedAt, withheld);
+    ZoneInfo info =
+        new ZoneInfo(replica.island(), bound(source), confirmedAt).with(Behind.PRIMARY, withheld);
     settle(apex);
     if (confirmedAt == 0) {
       unchecked.put(apex, true);
@@ -345,7 +349,8 @@ final class FollowedZones {
     serials.admitFromPrimary(apex, Serials.of(draft.soa()));
     ledger.commit(draft);
     if (requireNonNull(get(apex)).info().confirmedAt() == ZoneInfo.WITH_ORIGIN) {
-      setInfo(advance.source(), advance.confirmedAt(), false);
+      replica.zones().withhold(apex, Behind.SERIAL, false); // its primary numbers it from now on
+      show(advance.source(), advance.confirmedAt());
     }
     if (advance.confirmedAt() == 0) {
       dropUnfinished(apex);
@@ -358,7 +363,7 @@ final class FollowedZones {
 
   /** The primary has the zone's serial, so a zone that a restore withheld is shown. */
   void confirm(Source source, long at) {
-    setInfo(source, at, false);
+    show(source, at);
     if (maySkip(source.apex())) {
       rewound.put(source.apex(), null);
     }
@@ -417,7 +422,8 @@ final class FollowedZones {
     if (!zone.info().behind()) {
       return false;
     }
-    setInfo(apex, zone.info().withWithheld(false));
+    replica.zones().withhold(apex, Behind.PRIMARY, false);
+    setInfo(apex, zone.info());
     serials.confirmed(apex);
     return true;
   }
@@ -444,8 +450,9 @@ final class FollowedZones {
     }
   }
 
-  private void setInfo(Source source, long confirmedAt, boolean behind) {
-    setInfo(source.apex(), new ZoneInfo(replica.island(), bound(source), confirmedAt, behind));
+  private void show(Source source, long confirmedAt) {
+    replica.zones().withhold(source.apex(), Behind.PRIMARY, false);
+    setInfo(source.apex(), new ZoneInfo(replica.island(), bound(source), confirmedAt));
   }
 
   private void setInfo(Name apex, ZoneInfo info) {

@@ -132,7 +132,7 @@ public record Genesis(
                               ? zone.built()
                               : RestoredZones.withSerial(
                                   zone.built(), RestoredZones.serial(zone.built()) + leap),
-                          new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+                          new ZoneInfo(island, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN),
                           epoch));
           if (leap != 0) {
             made.suffixes().pause();

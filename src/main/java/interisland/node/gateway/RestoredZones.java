@@ -11,6 +11,7 @@ import interisland.origin.serial.Leaps;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.origin.zones.LastUpdates;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -78,10 +79,12 @@ final class RestoredZones {
                   boolean frozen = given == null && made.suffixes().isOutdated(zone.apex());
                   int next = frozen ? serial(zone) : leaps.renew(zone, given, now);
                   // A primary must confirm the zone that follows it, and a signer sign it anew.
-                  boolean waits =
-                      !SerialGuard.isNumberedBy(state.island(), zone)
-                          || serials.hold(zone.apex()) != null;
-                  beginHistory(made, zone, next, zone.info().withWithheld(waits));
+                  boolean followed = !SerialGuard.isNumberedBy(state.island(), zone);
+                  ZoneInfo info =
+                      zone.info()
+                          .with(Behind.SERIAL, !followed && serials.hold(zone.apex()) != null)
+                          .with(Behind.PRIMARY, followed);
+                  beginHistory(made, zone, next, info);
                   return new Renewed(zone.apex(), serial(zone), next);
                 })
             .toList();

@@ -12,6 +12,7 @@ import interisland.origin.serial.ApexSerials.Ending;
 import interisland.origin.serial.IslandSerials.Backups;
 import interisland.origin.serial.Restored.Reached;
 import interisland.zone.Admission;
+import interisland.zone.Behind;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
@@ -290,7 +291,7 @@ public final class Leaps {
     for (Zone zone : serials.ownZones()) {
       if (SerialGuard.isNumberedBy(state.island(), zone)) {
         serials.change(zone.apex(), record -> record.hold = Hold.FORMED_AGAIN);
-        state.zones().setInfo(zone.apex(), zone.info().withWithheld(true));
+        state.zones().withhold(zone.apex(), Behind.SERIAL, true);
       } else if (OwnSerials.isFollowed(zone)) {
         serials.change(
             zone.apex(),

@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.origin.serial.ApexSerials.Ending;
 import interisland.zone.Admission;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -494,7 +495,7 @@ public final class OwnSerials {
               signed ? line.withFloor(target) : line.withFloor(Line.NO_FLOOR).countedFrom(target);
           record.hold = signed ? Hold.AWAITS_SIGNER : null;
         });
-    state.zones().setInfo(zone.apex(), zone.info().withWithheld(signed));
+    state.zones().withhold(zone.apex(), Behind.SERIAL, signed);
     while (!signed && height < target) {
       height = Math.min(target, height + Integer.MAX_VALUE);
       moveOn(zone.apex(), line.serial(height));

@@ -7,6 +7,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -189,7 +190,7 @@ public final class SerialGuard implements StateModule<ShownCommand> {
     for (Name apex : freed) {
       Zone zone = replica.zones().snapshot().get(apex);
       if (zone != null && isHeldBack(replica.island(), zone)) {
-        replica.zones().setInfo(apex, zone.info().withWithheld(false));
+        replica.zones().withhold(apex, Behind.SERIAL, false);
         serials.change(
             apex,
             record -> {
@@ -282,7 +283,7 @@ public final class SerialGuard implements StateModule<ShownCommand> {
         && line.height(OwnSerials.serialOf(zone)) >= line.floor()) {
       record.release();
       record.write(replica.store(), apex);
-      replica.zones().setInfo(apex, zone.info().withWithheld(false));
+      replica.zones().withhold(apex, Behind.SERIAL, false);
     }
   }
 

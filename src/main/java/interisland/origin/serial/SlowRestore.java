@@ -7,6 +7,7 @@ import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.zone.Admission;
+import interisland.zone.Behind;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Overrides;
 import java.time.Duration;
@@ -116,7 +117,7 @@ record SlowRestore(StateContext state, OwnSerials serials, long now, long gapMs)
 
     int next = line.serial(target);
     if (signed) {
-      state.zones().setInfo(apex, zone.info().withWithheld(true));
+      state.zones().withhold(apex, Behind.SERIAL, true);
     } else if (zone.whole()) {
       serials.moveOn(apex, next);
     } else if (Overrides.areIn(zone)) {

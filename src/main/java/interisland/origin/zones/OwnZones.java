@@ -255,7 +255,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     Runnable hide = install.hidden() ? requireNonNull(localPlaces).hiding(apex) : () -> {};
     serials.begin(
         copy,
-        new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+        new ZoneInfo(replica.island(), install.staleAfterMs(), ZoneInfo.WITH_ORIGIN),
         () -> {
           hide.run();
           lastUpdates.forget(apex);
@@ -275,10 +275,7 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     checkBound(staleAfterMs);
     Zone zone = own(apex);
     ZoneInfo info = zone.info();
-    replica
-        .zones()
-        .setInfo(
-            apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.behind()));
+    replica.zones().setInfo(apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt()));
     infoChanged.accept(apex);
     return serial(zone);
   }

@@ -27,6 +27,7 @@ import interisland.replication.feed.wire.Seal;
 import interisland.replication.feed.wire.SessionStream;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -196,7 +197,7 @@ final class FeedFounding {
             .ledger()
             .create(
                 zone.built().get(),
-                new ZoneInfo(feed.origin, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN, false),
+                new ZoneInfo(feed.origin, zone.staleAfterMs(), ZoneInfo.WITH_ORIGIN),
                 epoch);
         feed.holdings.put(listings.get(i).id(), new Holding(0, List.of(), 0));
       }
@@ -274,7 +275,7 @@ final class FeedFounding {
     for (Zone zone : context.editor().snapshot().all()) {
       Feed feed = registry.feeds.get(zone.info().origin());
       if (zone.whole() && feed != null && !feed.own) {
-        context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
+        context.editor().withhold(zone.apex(), Behind.FEED, true);
       }
     }
   }

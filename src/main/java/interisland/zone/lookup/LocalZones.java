@@ -192,7 +192,7 @@ public final class LocalZones {
       loopback.stream().filter(record -> record.owner().isWithin(apex)).forEach(builder::add);
       tables.install(
           builder.finish(),
-          new ZoneInfo(ORIGIN, Long.MAX_VALUE, Zones.ALWAYS, false),
+          new ZoneInfo(ORIGIN, Long.MAX_VALUE, Zones.ALWAYS),
           new Head(0, 0, new byte[0], new byte[0]));
     }
     return tables.snapshot();

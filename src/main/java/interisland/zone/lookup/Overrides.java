@@ -115,7 +115,7 @@ public final class Overrides {
       return false;
     }
     if (zone == null) {
-      ZoneInfo info = new ZoneInfo(LocalZones.ORIGIN, Long.MAX_VALUE, Zones.ALWAYS, false);
+      ZoneInfo info = new ZoneInfo(LocalZones.ORIGIN, Long.MAX_VALUE, Zones.ALWAYS);
       editor.installPartial(APEX, info, new Head(0, 0, new byte[0], new byte[0]));
     } else if (before == null && zone.size() >= MAX_NAMES) {
       throw invalid("an island has at most " + MAX_NAMES + " overrides");

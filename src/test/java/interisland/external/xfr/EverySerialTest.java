@@ -10,6 +10,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.zones.HeapShare;
+import interisland.zone.Behind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,8 +56,7 @@ class EverySerialTest {
 
   @Test
   void afterARestoreOrASwitch() {
-    rig.replica.entry(
-        () -> rig.replica.state.zones().setInfo(EARTH, rig.earth().info().withWithheld(true)));
+    rig.replica.entry(() -> rig.replica.state.zones().withhold(EARTH, Behind.PRIMARY, true));
     rig.replica.entry(rig.upstream::compareWhole);
     addHosts(3, 1);
     rig.notifyOf("earth.");

@@ -8,6 +8,7 @@ import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.OwnZoneCommand;
+import interisland.zone.Behind;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
@@ -302,8 +303,7 @@ class PrimaryBehindTest {
   }
 
   private void withholdAsARestoreDoes() {
-    rig.replica.entry(
-        () -> rig.replica.state.zones().setInfo(EARTH, rig.earth().info().withWithheld(true)));
+    rig.replica.entry(() -> rig.replica.state.zones().withhold(EARTH, Behind.PRIMARY, true));
   }
 
   private void publish(long serial) {

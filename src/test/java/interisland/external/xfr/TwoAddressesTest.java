@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
+import interisland.zone.Behind;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -108,11 +109,7 @@ class TwoAddressesTest {
           rig.held()
               .all()
               .forEach(
-                  zone ->
-                      rig.replica
-                          .state
-                          .zones()
-                          .setInfo(zone.apex(), zone.info().withWithheld(true)));
+                  zone -> rig.replica.state.zones().withhold(zone.apex(), Behind.PRIMARY, true));
           rig.suffixes.pause();
           rig.upstream.restored();
         });

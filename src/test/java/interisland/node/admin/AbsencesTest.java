@@ -34,10 +34,7 @@ class AbsencesTest {
             "earth", "earth", 1, heartbeat, 1, 1, 0, 0, 0, 0, null, lags, List.of());
     found.addAll(
         absences.behind(
-            found,
-            () -> List.of(feed),
-            () -> Stream.of(new ZoneInfo("earth", BOUND_MS, 0, false)),
-            now));
+            found, () -> List.of(feed), () -> Stream.of(new ZoneInfo("earth", BOUND_MS, 0)), now));
     links.set(found, absences::isContinuedBy);
     absences.note(Health.of("mars", "mars-1", true, Map.of("mars-1", alarms.active())).alarms());
     return alarms.active().stream().map(Alarm::kind).toList();

@@ -341,7 +341,7 @@ class RestorationTest {
     Zone whole = ZoneFiles.parse(ZONE.replace("earth", "mars"), "z");
     var zones = island.state().zones();
     Head head = new Head(1, 1, Sha256.of(MARS.wire()), new byte[0]);
-    zones.installPartial(MARS, new ZoneInfo("mars", 1000, 0, false), head);
+    zones.installPartial(MARS, new ZoneInfo("mars", 1000, 0), head);
     zones.hold(MARS, MARS, whole.verdict(MARS));
     zones.advance(MARS, requireNonNull(whole.soa()), head);
     var _ = island.partials().want(Name.of("www.mars."), Type.A, false);

@@ -162,8 +162,7 @@ final class ExchangeRig {
   }
 
   void create(int serial, List<Rr> records) {
-    replica.entry(
-        () -> ledger.create(zone(serial, records), new ZoneInfo("earth", 1000, 0, false), 1));
+    replica.entry(() -> ledger.create(zone(serial, records), new ZoneInfo("earth", 1000, 0), 1));
   }
 
   void change(int serial, List<Rr> deletes, List<Rr> adds) {

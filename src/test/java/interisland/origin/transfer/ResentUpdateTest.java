@@ -57,7 +57,7 @@ class ResentUpdateTest {
   @BeforeEach
   void createZone() {
     String text = "$ORIGIN earth.\n@ 60 SOA ns a 1 1 1 1 1\n NS ns\nd DNAME new.";
-    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN);
     rig.replica.entry(() -> rig.ledger.create(ZoneFiles.parse(text, "earth."), info, 1));
     state.keep(() -> {}, rig.ledger::reload);
     rig.updater = new Updater(subject, rig.replica)::update;

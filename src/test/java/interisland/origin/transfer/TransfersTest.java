@@ -26,6 +26,7 @@ import interisland.origin.serial.SerialGuard;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.origin.update.UpdateSubject;
 import interisland.origin.update.Updater;
+import interisland.zone.Behind;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import java.io.IOException;
@@ -286,7 +287,7 @@ class TransfersTest {
 
   private void leap() {
     var state = rig.replica.state;
-    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
     rig.replica.entry(() -> new Leaps(state, rig.ledger).rebuilt(1000));
   }
@@ -295,7 +296,7 @@ class TransfersTest {
     var state = rig.replica.state;
     state.add(guard());
     rig.create(1, List.of());
-    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo own = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
     rig.replica.entry(() -> state.zones().setInfo(EARTH, own));
     rig.replica.entry(new Leaps(state, rig.ledger)::formedAgain);
     assertThat(rig.replica.await(state.propose(new Rewind(List.of(ZonePattern.ALL))))).hasSize(1);
@@ -335,8 +336,7 @@ class TransfersTest {
       assertThat(rig.rcode(query(name, Type.AXFR), KEY)).isEqualTo(Rcode.NOTAUTH);
     }
     assertThat(rig.rcode(query("earth.", Type.IXFR), KEY)).isEqualTo(Rcode.FORMERR);
-    rig.replica.entry(
-        () -> rig.replica.state.zones().setInfo(EARTH, earth.info().withWithheld(true)));
+    rig.replica.entry(() -> rig.replica.state.zones().withhold(EARTH, Behind.SERIAL, true));
     assertThat(rig.rcode(query("earth.", Type.AXFR), KEY)).isEqualTo(Rcode.REFUSED);
   }
 

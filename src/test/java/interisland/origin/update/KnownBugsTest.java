@@ -36,7 +36,7 @@ class KnownBugsTest {
   void aRestartedNodeDoesNotApplyAllStagedPiecesInOneLogEntry() {
     StoredLedger ledger = new StoredLedger(replica.state.store(), replica.state.zones());
     replica.state.add(new UpdateSubject(replica.state, ledger, _ -> false));
-    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
     replica.entry(() -> ledger.create(Island.build("earth.", 1), info, LocalReplica.EPOCH));
     long upload = (Long) propose(new UpdateCommand.Begin(APEX));
     IntStream.range(0, PARTS).forEach(part -> send(upload, part));

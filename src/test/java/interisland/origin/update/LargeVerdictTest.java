@@ -46,7 +46,7 @@ class LargeVerdictTest {
     Origin(List<String> records) {
       replica.state.keep(() -> {}, ledger::reload);
       String text = SOA.formatted(1) + "\nearth. 60 NS ns.\n" + String.join("\n", records);
-      ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+      ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN);
       replica.entry(() -> ledger.create(ZoneFiles.parse(text, "earth."), info, 1));
     }
 

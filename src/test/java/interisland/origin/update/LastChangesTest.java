@@ -47,7 +47,7 @@ class LastChangesTest {
   void createZone() {
     replica.state.add(new OrderHistory(replica.state, changes));
     replica.state.keep(() -> {}, ledger::reload);
-    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
     replica.entry(() -> ledger.create(Island.build("earth.", 1), info, LocalReplica.EPOCH));
   }
 

@@ -229,7 +229,7 @@ class RestartAtEachStepTest {
     for (int i = 0; i < 800; i++) {
       builder.add(new Rr(POOL, 65_300, 60, ByteBuffer.allocate(1000).putInt(i).array()));
     }
-    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
     new StoredLedger(store, state.zones()).create(builder.finish(), info, LocalReplica.EPOCH);
     state.checkpoint(checkpoint).run();
     return new byte[0];

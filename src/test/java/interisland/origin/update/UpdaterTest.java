@@ -233,7 +233,7 @@ class UpdaterTest {
   void aPointerFromAFileCanBeDeleted() {
     String pointer = "_ipp._tcp.earth. 1 IN PTR Lab._ipp._tcp.earth.";
     String file = "earth. 60 SOA a. b. 1 1 1 1 1\n" + SERVER + "\n" + pointer;
-    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN);
     replica.entry(() -> ledger.create(ZoneFiles.parse(file, "earth."), info, 1));
     assertThat(at("_ipp._tcp.earth.")).containsExactly(pointer);
     apply(edit(List.of(pointer), List.of()));
@@ -457,7 +457,7 @@ class UpdaterTest {
   private void create(String apex, String origin, long serial) {
     String text =
         "$ORIGIN %s\n@ 60 SOA ns a %d 1 1 1 1\n NS ns\nwww A 10.0.0.1".formatted(apex, serial);
-    ZoneInfo info = new ZoneInfo(origin, 1, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo(origin, 1, ZoneInfo.WITH_ORIGIN);
     replica.entry(() -> ledger.create(ZoneFiles.parse(text, apex), info, 1));
   }
 

@@ -322,7 +322,7 @@ public final class Archipelago {
     void install(Zone built) {
       remove(built.apex());
       new OwnSerials(replica.state, ledger)
-          .begin(Ledger.Copy.of(built), new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN, false));
+          .begin(Ledger.Copy.of(built), new ZoneInfo(name, BOUND_MS, ZoneInfo.WITH_ORIGIN));
     }
 
     /** Only within an entry. */

@@ -252,20 +252,15 @@ class DeliveryTest {
     long confirmed = sea.now() - 500_000;
     earth.replica.entry(
         () -> {
-          earth
-              .replica
-              .state
-              .zones()
-              .setInfo(apex, new ZoneInfo("earth", 400_000, confirmed, false));
+          earth.replica.state.zones().setInfo(apex, new ZoneInfo("earth", 400_000, confirmed));
           earth.feeds.infoChanged(apex);
         });
     sea.run(61_000);
-    assertThat(mars.zone("earth").info())
-        .isEqualTo(new ZoneInfo("earth", 400_000, confirmed, false));
+    assertThat(mars.zone("earth").info()).isEqualTo(new ZoneInfo("earth", 400_000, confirmed));
     long again = sea.now();
     earth.replica.entry(
         () -> {
-          earth.replica.state.zones().setInfo(apex, new ZoneInfo("earth", 400_000, again, false));
+          earth.replica.state.zones().setInfo(apex, new ZoneInfo("earth", 400_000, again));
           earth.feeds.infoChanged(apex);
         });
     sea.run(61_000);

@@ -22,7 +22,7 @@ class FastOriginTest {
     var _ = earth.addPartials();
     earth.clockErrorMs = 3_600_000;
     long confirmedAt = sea.now() + earth.clockErrorMs - SILENT_MS;
-    ZoneInfo info = new ZoneInfo("earth", 400_000, confirmedAt, false);
+    ZoneInfo info = new ZoneInfo("earth", 400_000, confirmedAt);
     earth.replica.entry(
         () ->
             earth.ledger.create(

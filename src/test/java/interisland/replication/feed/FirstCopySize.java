@@ -23,7 +23,7 @@ final class FirstCopySize {
     Archipelago sea = new Archipelago("earth-mars");
     Archipelago.Island earth = sea.found("earth");
     Backlogs.Backlog backlog = new Backlogs().smallZones();
-    ZoneInfo info = new ZoneInfo("earth", Archipelago.BOUND_MS, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo("earth", Archipelago.BOUND_MS, ZoneInfo.WITH_ORIGIN);
     earth.replica.entry(
         () -> {
           backlog

@@ -141,7 +141,7 @@ final class SocketIsland implements AutoCloseable {
     for (int i = 0; i < 200; i++) {
       earth.add(record("big.earth.", Type.TXT, i + "x".repeat(240)));
     }
-    ledger.create(earth.finish(), new ZoneInfo("earth", 1000, 0, false), 1);
+    ledger.create(earth.finish(), new ZoneInfo("earth", 1000, 0), 1);
     zones.setClaims(
         List.of(
             new Claim(EARTH, "earth", true),
@@ -185,7 +185,7 @@ final class SocketIsland implements AutoCloseable {
 
   /** Makes a view in which {@code luna.} is whole, which the caller publishes. */
   View withLuna(String... records) {
-    ZoneInfo info = new ZoneInfo("luna", 1000, 0, false);
+    ZoneInfo info = new ZoneInfo("luna", 1000, 0);
     CompletableFuture.runAsync(
             () -> ledger.create(Island.build("luna.", 1, records), info, 1), stateLoop)
         .join();

@@ -132,7 +132,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   }
 
   void install(String origin, Zone zone) {
-    ZoneInfo info = new ZoneInfo(origin, 1000, ZoneInfo.WITH_ORIGIN, false);
+    ZoneInfo info = new ZoneInfo(origin, 1000, ZoneInfo.WITH_ORIGIN);
     entry(
             () -> {
               ledger.create(zone, info, 1);

@@ -52,7 +52,7 @@ final class ApplyBenchmark {
       throws IOException {
     ZoneTables zones = new ZoneTables();
     Ledger ledger = new StoredLedger(store, zones);
-    ledger.create(backlog.zones().getFirst(), new ZoneInfo("earth", 1, 0, false), 1);
+    ledger.create(backlog.zones().getFirst(), new ZoneInfo("earth", 1, 0), 1);
     zones.save(folder.resolve("zones")).run();
     backlog
         .changes()

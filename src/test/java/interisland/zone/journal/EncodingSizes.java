@@ -32,7 +32,7 @@ import org.xbill.DNS.Section;
  */
 final class EncodingSizes {
   private static final int SEGMENT_BYTES = Integer.getInteger("segment", 640_000);
-  private static final ZoneInfo INFO = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1, ZoneInfo.WITH_ORIGIN);
 
   /** A zone transfer in messages of about 16 KB with compressed names, as one zstd stream. */
   private static final class Transfer {

@@ -42,7 +42,7 @@ class HeavyChangesTest {
       builder.add(new Rr(APEX, Type.SOA, 60, new byte[22]));
       builder.add(new Rr(APEX, Type.NS, 60, Name.of("ns.luna.").wire()));
       records.forEach(builder::add);
-      ledger.create(builder.finish(), new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false), 1);
+      ledger.create(builder.finish(), new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN), 1);
     }
 
     Zone zone() {

@@ -32,7 +32,7 @@ class PackedPartTest {
   PackedPartTest() {
     ledger.create(
         ZoneFiles.parse("earth. 60 SOA a. b. 1 1 1 1 1\nearth. 60 NS a.", "test"),
-        new ZoneInfo("earth", 1, 0, false),
+        new ZoneInfo("earth", 1, 0),
         1);
     add(old);
   }

@@ -26,7 +26,7 @@ class RetentionTest {
 
   private Name create(int number) {
     Zone zone = Island.build("z" + number + ".", 1);
-    ledger.create(zone, new ZoneInfo("earth", 1, 0, false), 1);
+    ledger.create(zone, new ZoneInfo("earth", 1, 0), 1);
     return zone.apex();
   }
 

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
 class StoredLedgerTest {
-  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false);
+  private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
 
   private static final class Island {
     final ZoneEditor zones = new ZoneTables();

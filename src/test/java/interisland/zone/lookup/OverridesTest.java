@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.dns.Name;
+import interisland.zone.Behind;
 import interisland.zone.Claim;
 import interisland.zone.file.RecordText;
 import java.util.List;
@@ -88,7 +89,7 @@ class OverridesTest {
   @Test
   void anApexWhoseSerialCannotBeShownIsDeniedWithNoSoa() {
     rig.zone("earth.", 7, "");
-    rig.tables.setInfo(Name.of("earth."), Rig.INFO.withWithheld(true));
+    rig.tables.withhold(Name.of("earth."), Behind.FEED, true);
     rig.tables.installPartial(Name.of("luna."), Rig.INFO, Rig.HEAD);
     rig.tables.setClaims(List.of(Claim.awaited(Name.of("venus."), "venus")));
     for (String apex : List.of("earth.", "luna.", "venus.")) {

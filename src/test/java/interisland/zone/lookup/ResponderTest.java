@@ -8,6 +8,7 @@ import static org.xbill.DNS.Section.AUTHORITY;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.zone.Behind;
 import interisland.zone.Claim;
 import interisland.zone.Node;
 import interisland.zone.Zone;
@@ -266,7 +267,7 @@ class ResponderTest {
     rig.tables.hold(LUNA, base, luna.verdict(base));
     assertThat(section(rig.ask("moon.earth.", "A"), ANSWER)).hasSize(2);
     assertThat(rig.used).containsExactly(base.hash());
-    rig.tables.setInfo(LUNA, Rig.INFO.withWithheld(true));
+    rig.tables.withhold(LUNA, Behind.FEED, true);
     assertThat(rig.ask("base.luna.", "A")).isNull();
   }
 

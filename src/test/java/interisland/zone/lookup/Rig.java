@@ -24,7 +24,7 @@ final class Rig {
   static final long NOW = 1_000_000_000;
   static final long STALE_AFTER_MS = 100_000;
   static final Head HEAD = new Head(1, 1, new byte[0], new byte[0]);
-  static final ZoneInfo INFO = new ZoneInfo("earth", STALE_AFTER_MS, NOW, false);
+  static final ZoneInfo INFO = new ZoneInfo("earth", STALE_AFTER_MS, NOW);
 
   final ZoneTables tables = new ZoneTables();
   final List<Long> used = new ArrayList<>();

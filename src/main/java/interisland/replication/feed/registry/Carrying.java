@@ -14,6 +14,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -114,7 +115,10 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     context
         .ledger()
         .passTo(
-            apex, new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt(), true), head);
+            apex,
+            new ZoneInfo(next.origin, info.staleAfterMs(), info.confirmedAt())
+                .with(Behind.FEED, true),
+            head);
   }
 
   /** Call it before a new listing is placed, so that the copy which follows can be taken. */

@@ -10,6 +10,7 @@ import interisland.replication.feed.model.Floors;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Listing;
+import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -79,11 +80,8 @@ public final class Replicas {
     }
     feed.forks.unproven().remove(apex);
     ZoneInfo info = zone.info();
-    context
-        .editor()
-        .setInfo(
-            apex,
-            info.withWithheld(false).withConfirmedAt(Math.clamp(info.confirmedAt(), 0, time)));
+    context.editor().setInfo(apex, info.withConfirmedAt(Math.clamp(info.confirmedAt(), 0, time)));
+    context.editor().withhold(apex, Behind.FEED, false);
     events.zoneChanged(apex);
   }
 
@@ -92,7 +90,7 @@ public final class Replicas {
     if (!feed.forks.withdraw(apex)) {
       return;
     }
-    context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(true));
+    context.editor().withhold(apex, Behind.FEED, true);
     events.zoneChanged(apex);
     Listing listing = feed.forks.isCarried(apex) ? feed.catalog.get(apex) : null;
     if (listing != null && feed.declines(listing)) {
@@ -106,7 +104,7 @@ public final class Replicas {
    */
   void showCarried(Feed feed, Name apex) {
     if (!feed.recovery.followsRestore()) {
-      context.editor().setInfo(apex, requireNonNull(context.zone(apex)).info().withWithheld(false));
+      context.editor().withhold(apex, Behind.FEED, false);
       events.zoneChanged(apex);
     }
   }
@@ -117,7 +115,7 @@ public final class Replicas {
     for (long id : feed.holdings.keys()) {
       Zone zone = feed.held(id);
       if (zone != null) {
-        context.editor().setInfo(zone.apex(), zone.info().withWithheld(true));
+        context.editor().withhold(zone.apex(), Behind.FEED, true);
         events.zoneChanged(zone.apex());
       }
     }
@@ -249,7 +247,7 @@ public final class Replicas {
   /** Shows a withdrawn zone that is listed again, unless a restore of this island withholds it. */
   private void reinstate(Feed feed, Zone zone) {
     if (feed.forks.reinstate(zone.apex()) && !feed.recovery.isUnderWay()) {
-      context.editor().setInfo(zone.apex(), zone.info().withWithheld(false));
+      context.editor().withhold(zone.apex(), Behind.FEED, false);
       events.zoneChanged(zone.apex());
     }
   }
@@ -271,7 +269,7 @@ public final class Replicas {
         .editor()
         .installPartial(
             listing.apex(),
-            new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), 0, false),
+            new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), 0),
             new Head(epoch, floor, new byte[0], new byte[0]));
   }
 
@@ -304,7 +302,9 @@ public final class Replicas {
       context
           .editor()
           .installPartial(
-              apex, new ZoneInfo(feed.origin, zone.info().staleAfterMs(), 0, false, true), start);
+              apex,
+              new ZoneInfo(feed.origin, zone.info().staleAfterMs(), 0).withBarred(true),
+              start);
       events.zoneChanged(apex);
     }
   }
@@ -386,13 +386,10 @@ public final class Replicas {
     boolean confirmed =
         feed.recovery.isUnconfirmed() && sameHistory && !old.info().withheld() && old.size() > 0;
     ZoneInfo info =
-        new ZoneInfo(
-            feed.origin,
-            listing.shape().staleAfterMs(),
-            believed(feed, confirmedAt),
-            !confirmed,
+        new ZoneInfo(feed.origin, listing.shape().staleAfterMs(), believed(feed, confirmedAt))
+            .with(Behind.FEED, !confirmed)
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
-            old.info().barred() || feed.forks.hasNumber(id));
+            .withBarred(old.info().barred() || feed.forks.hasNumber(id));
     if (holding == null) {
       context.ledger().goOn(copy, info, head);
     } else {
@@ -443,18 +440,13 @@ public final class Replicas {
               || feed.forks.unproven().has(listing.apex())
               || feed.forks.isWithdrawn(listing.apex());
     }
-    ZoneInfo info =
-        new ZoneInfo(
-            feed.origin,
-            listing.shape().staleAfterMs(),
-            confirmedAt,
-            withheld,
-            zone.info().barred());
-    if (!info.equals(zone.info())) {
-      context.editor().setInfo(listing.apex(), info);
-      if (withheld != zone.info().behind()) {
-        events.zoneChanged(listing.apex());
-      }
+    long bound = listing.shape().staleAfterMs();
+    if (bound != zone.info().staleAfterMs() || confirmedAt != zone.info().confirmedAt()) {
+      context.editor().setInfo(listing.apex(), new ZoneInfo(feed.origin, bound, confirmedAt));
+    }
+    if (withheld != zone.info().behind()) {
+      context.editor().withhold(listing.apex(), Behind.FEED, withheld);
+      events.zoneChanged(listing.apex());
     }
   }
 

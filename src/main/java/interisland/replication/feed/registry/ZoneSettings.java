@@ -47,10 +47,7 @@ public record ZoneSettings(
     ZoneInfo info = zone.info();
     if (info.staleAfterMs() == OwnZones.USUAL_STALE_AFTER_MS
         && SerialGuard.isNumberedBy(context.island(), zone)) {
-      context
-          .editor()
-          .setInfo(
-              apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt(), info.behind()));
+      context.editor().setInfo(apex, new ZoneInfo(info.origin(), staleAfterMs, info.confirmedAt()));
       Listing listing = own.catalog.get(apex);
       if (listing != null && !listing.hasMoved()) {
         own.ownList.outdate(listing.id());

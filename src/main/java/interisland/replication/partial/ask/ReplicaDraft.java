@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.zone.Behind;
 import interisland.zone.Revision;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -103,7 +104,8 @@ final class ReplicaDraft {
     revision = null;
     if (!small) {
       afresh = new ZoneTables();
-      afresh.installPartial(apex, new ZoneInfo("", 0, 0, true), ReplySection.head(0, 0));
+      afresh.installPartial(
+          apex, new ZoneInfo("", 0, 0).with(Behind.REPLIES, true), ReplySection.head(0, 0));
     }
   }
 
