@@ -151,7 +151,7 @@ final class StreamState {
     beginWait(them, streams, wasSettled);
     if (them.outdated) {
       them.owesAck = true;
-    } else if (hasKey(them)) {
+    } else if (checkKey(them)) {
       var start = new StreamFrame.Piece(them.outgoingRenewed, channel, first, false, new byte[0]);
       int count = (int) (streams.next - first);
       int keyIds = topology.get().keyring().keyIds(to);
@@ -651,7 +651,7 @@ final class StreamState {
     post(them, priority(fragment.channel()), isAwaited(fragment.channel()), 0, fragment);
   }
 
-  private boolean hasKey(PeerStreams them) {
+  private boolean checkKey(PeerStreams them) {
     if (!topology.get().knows(them.island)) {
       replica
           .alarms()
@@ -669,7 +669,7 @@ final class StreamState {
       them.owesAck = true;
       return;
     }
-    if (!hasKey(them)) {
+    if (!checkKey(them)) {
       return;
     }
     Topology known = topology.get();

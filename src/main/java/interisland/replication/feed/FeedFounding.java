@@ -99,7 +99,7 @@ final class FeedFounding {
     subscribers.keySet().forEach(registry::follow);
     Map<String, List<SeedZone>> byOrigin =
         zones.stream().collect(Collectors.groupingBy(SeedZone::origin));
-    for (Feed feed : registry.all()) {
+    for (Feed feed : registry.takeAll()) {
       SortedMap<String, List<ZonePattern>> behind =
           subscribers.getOrDefault(feed.origin, new TreeMap<>());
       if (!feed.own) {
@@ -248,12 +248,12 @@ final class FeedFounding {
     registry.settings.restoredAt = now;
     registry.settings.firstLife = false;
 
-    registry.own().ownList.restored();
+    registry.takeOwn().ownList.restored();
     registry.settings.serialsHeard = new TreeSet<>();
     registry.settings.published.clear(); // a pattern may have been hidden again since the backup
     registry.settings.hidesHeard.clear();
     registry.settings.witnessesAsked.clear();
-    for (Feed feed : registry.all()) {
+    for (Feed feed : registry.takeAll()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their
         // origin.
@@ -273,7 +273,7 @@ final class FeedFounding {
       }
     }
     for (Zone zone : context.editor().snapshot().all()) {
-      Feed feed = registry.feeds.get(zone.info().origin());
+      Feed feed = registry.peek(zone.info().origin());
       if (zone.whole() && feed != null && !feed.own) {
         context.editor().withhold(zone.apex(), Behind.FEED, true);
       }

@@ -103,10 +103,12 @@ final class FeedOrders {
 
   void dismiss(String island) {
     List<Feed> feeds =
-        registry.get().all().stream().filter(feed -> feed.subscribers.containsKey(island)).toList();
+        registry.get().takeAll().stream()
+            .filter(feed -> feed.subscribers.containsKey(island))
+            .toList();
 
     boolean awaited = new Partings(context, registry.get()).dismiss(island);
-    for (Feed feed : registry.get().all()) {
+    for (Feed feed : registry.get().takeAll()) {
       if (feed.wanted.forgetDeparted(island::equals)) {
         registry.get().changed(feed.origin);
         awaited = true;
@@ -125,7 +127,7 @@ final class FeedOrders {
   }
 
   void adopt(String origin, @Nullable String listed) {
-    Adoption adoption = new Adoption(context, registry.get().find(origin), origin);
+    Adoption adoption = new Adoption(context, registry.get().take(origin), origin);
     if (listed != null) {
       adoption.requireAsListed(listed);
     }
@@ -168,7 +170,7 @@ final class FeedOrders {
 
   private boolean takeCopyThatWasPutOff(Name apex) {
     Zone zone = context.zone(apex);
-    Feed feed = zone == null ? null : registry.get().find(zone.info().origin());
+    Feed feed = zone == null ? null : registry.get().take(zone.info().origin());
     Listing listing = feed == null ? null : feed.catalog.get(apex);
     if (feed == null || listing == null || !feed.comparisons.isPutOff(listing.id())) {
       return false;
@@ -188,7 +190,7 @@ final class FeedOrders {
 
   /** Refuses unless the origin's replicas wait, or will. Gives its feed if that is unconfirmed. */
   @Nullable Feed unconfirmed(String origin) {
-    Feed feed = registry.get().find(origin);
+    Feed feed = registry.get().take(origin);
     if (feed != null && !feed.own && feed.awaitsRecovery()) {
       return feed;
     }
@@ -203,7 +205,7 @@ final class FeedOrders {
 
   Held held(Name apex) {
     Zone zone = context.zone(apex);
-    Feed feed = zone == null ? null : registry.get().find(zone.info().origin());
+    Feed feed = zone == null ? null : registry.get().take(zone.info().origin());
     Listing listing = feed == null ? null : feed.catalog.get(apex);
     if (feed != null && listing != null && feed.held(listing.id()) != null) {
       return new Held(feed, listing);

@@ -64,7 +64,7 @@ final class Inspector {
   FeedStatus status(Registry registry) {
     List<FeedStatus.Origin> origins = new ArrayList<>();
     List<FeedStatus.Downstream> subscribers = new ArrayList<>();
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.feeds().values()) {
       if (!feed.own && registry.topology().isIsland(feed.origin)) {
         origins.add(origin(feed, registry.topology()));
       }
@@ -210,7 +210,7 @@ final class Inspector {
       now.putAll(raised);
       now.keySet().removeIf(key -> !key.kind().equals(AlarmKind.HISTORY_HELD));
     }
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.feeds().values()) {
       String adopt =
           "run `interisland adopt "
               + feed.origin

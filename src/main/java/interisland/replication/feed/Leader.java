@@ -52,7 +52,7 @@ final class Leader {
     this.registry = registry;
     this.reporter = reporter;
     this.inbox = inbox;
-    copyMaker = new CopyMaker(context, () -> registry.get().feeds.get(context.island()));
+    copyMaker = new CopyMaker(context, () -> registry.get().peek(context.island()));
     crowding = new Crowding(context);
     sender = new FeedSender(context, registry, copyMaker, crowding, agenda);
   }
@@ -68,7 +68,7 @@ final class Leader {
           .loop()
           .execute(
               () -> {
-                if (feed.equals(registry.get().feeds.get(feed.origin))) {
+                if (feed.equals(registry.get().peek(feed.origin))) {
                   serve(feed);
                 }
               });
@@ -82,7 +82,7 @@ final class Leader {
 
   void reload() {
     reloaded = true;
-    registry.get().feeds.values().forEach(this::wake);
+    registry.get().feeds().values().forEach(this::wake);
   }
 
   void lead() {
@@ -94,11 +94,11 @@ final class Leader {
       propose(new FeedCommand.Convey(), () -> {});
     }
     leadPartings();
-    crowding.count(registry.get().feeds.values());
+    crowding.count(registry.get().feeds().values());
     agenda.changed(context.island());
     for (Feed feed :
         agenda.take(
-            registry.get().feeds,
+            registry.get().feeds(),
             island -> context.transport().room(island, Transport.Channel.DELTA) > 0)) {
       serve(feed);
       if (!feed.own && registry.get().topology().isIsland(feed.origin)) {
@@ -145,7 +145,7 @@ final class Leader {
   }
 
   private void leadPartings() {
-    Feed own = registry.get().feeds.get(context.island());
+    Feed own = registry.get().peek(context.island());
     if (own != null) {
       List.copyOf(own.tails.due().keySet()).forEach(this::sendTails);
       if (reloaded) {
@@ -159,7 +159,7 @@ final class Leader {
   }
 
   private void sendTails(String island) {
-    Feed own = registry.get().feeds.get(context.island());
+    Feed own = registry.get().peek(context.island());
     if (own != null
         && new Partings(context, registry.get()).dueTail(own, island) != null
         && registry.get().topology().isIsland(island)
@@ -178,7 +178,7 @@ final class Leader {
   }
 
   private void resume(String origin) {
-    Feed feed = registry.get().feeds.get(origin);
+    Feed feed = registry.get().peek(origin);
     SessionStream lane = feed == null ? null : inbox.toResume(feed);
     if (lane != null) {
       propose(new FeedCommand.Resume(origin, lane), () -> resume(origin));

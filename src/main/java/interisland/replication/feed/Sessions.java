@@ -97,7 +97,7 @@ final class Sessions implements Transport.Reader {
   public void discarded(String from) {
     hearing.askAgain(from);
     rejectAll(from);
-    for (Feed feed : registry.get().all()) {
+    for (Feed feed : registry.get().takeAll()) {
       FeedSubscriber subscriber = feed.subscribers.get(from);
       if (subscriber != null && !subscriber.state.suspended) {
         subscriber.state.suspended = true;
@@ -107,7 +107,7 @@ final class Sessions implements Transport.Reader {
   }
 
   private void rejectAll(String from) {
-    for (Feed feed : registry.get().all()) {
+    for (Feed feed : registry.get().takeAll()) {
       if (feed.session.isOpen() && feed.session.isWith(from)) {
         Inbox.reject(feed, "it could not be read");
       }
@@ -171,19 +171,19 @@ final class Sessions implements Transport.Reader {
               control,
               (feed, subscriber) -> serving.acknowledge(feed, subscriber, acknowledge));
       case Control.Compare question -> {
-        Feed feed = registry.get().find(origin);
+        Feed feed = registry.get().take(origin);
         if (feed != null) {
           new FetchedHeads(context, replicas).compare(feed, from, control.session(), question);
         }
       }
       case Control.Diverged answer -> {
-        Feed feed = registry.get().find(origin);
+        Feed feed = registry.get().take(origin);
         if (feed != null) {
           new FetchedHeads(context, replicas).diverged(feed, from, answer);
         }
       }
       case Control.Compared answer -> {
-        Feed feed = registry.get().find(origin);
+        Feed feed = registry.get().take(origin);
         if (feed != null) {
           new FetchedHeads(context, replicas).compared(feed, from, answer);
         }
@@ -247,14 +247,14 @@ final class Sessions implements Transport.Reader {
       case Control.Served answer -> new HubQuestions(context, registry.get()).hear(from, answer);
       case Control.AskNeeded question ->
           new Retirement(context, registry.get()).asked(from, question);
-      case Control.Needed answer -> registry.get().own().givers.hear(from, answer);
+      case Control.Needed answer -> registry.get().takeOwn().givers.hear(from, answer);
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.PapersPart part ->
           new LongPapers(context, registry.get().tenures).hear(from, part);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->
-          registry.get().all().stream()
+          registry.get().takeAll().stream()
               .filter(feed -> feed.session.isWith(from))
               .forEach(Feed::endSession);
       case Control.Unknown _ -> {
@@ -270,7 +270,7 @@ final class Sessions implements Transport.Reader {
   public void restarted(String island) {
     sealedHides().giveBack(island);
     hearing.askAgain(island);
-    for (Feed feed : registry.get().all()) {
+    for (Feed feed : registry.get().takeAll()) {
       if (feed.session.isWith(island)) {
         feed.endSession();
       }
@@ -294,7 +294,7 @@ final class Sessions implements Transport.Reader {
   /** See {@link Feeds#endSessions}. */
   void endAll() {
     registry.get().settings.witnessesAsked.clear();
-    for (Feed feed : registry.get().all()) {
+    for (Feed feed : registry.get().takeAll()) {
       if (!feed.own) {
         feed.endSession();
         feed.inquiries.resetForgotten();
@@ -325,7 +325,7 @@ final class Sessions implements Transport.Reader {
       registry.get().tenures.rebuilt(Leaps.REBUILT);
       context.directory().restored();
       settings.restoredAt = context.replica().time();
-      registry.get().all().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
+      registry.get().takeAll().stream().filter(feed -> !feed.own).forEach(replicas::awaitOrigin);
       events.tell(new FeedEvent.FormedAgain());
     }
   }
@@ -351,7 +351,7 @@ final class Sessions implements Transport.Reader {
   }
 
   private void stoodIn(String from, String origin, long notice) {
-    Feed feed = registry.get().find(origin);
+    Feed feed = registry.get().take(origin);
     if (feed == null || feed.own) {
       context.send(from, new Control(origin, notice, new Control.Close(false)));
     } else if (!feed.session.isWith(from)) {
@@ -360,7 +360,7 @@ final class Sessions implements Transport.Reader {
   }
 
   private void close(String from, Control control, boolean keepHistory) {
-    Feed feed = registry.get().find(control.origin());
+    Feed feed = registry.get().take(control.origin());
     FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
     if (feed == null || subscriber == null) {
       return;
@@ -394,7 +394,7 @@ final class Sessions implements Transport.Reader {
   }
 
   private @Nullable Feed followed(String from, String origin, long session) {
-    Feed feed = registry.get().find(origin);
+    Feed feed = registry.get().take(origin);
     return feed != null
             && feed.session.isOpen()
             && feed.session.number() == session
@@ -405,7 +405,7 @@ final class Sessions implements Transport.Reader {
 
   private void withSubscriber(
       String from, Control control, BiConsumer<Feed, FeedSubscriber> action) {
-    Feed feed = registry.get().find(control.origin());
+    Feed feed = registry.get().take(control.origin());
     FeedSubscriber subscriber = feed == null ? null : feed.subscribers.get(from);
     if (feed != null
         && subscriber != null

@@ -61,7 +61,7 @@ public final class Transit {
             multicastPacket.label().passedOn(), onward, multicastPacket.sharedPayload());
     List<MulticastSplitter.Sorted> fresh = new ArrayList<>(sorter.sort(passed, neighbour, hops));
     fresh.removeIf(each -> custody.holds(each.lane(), each.packet()));
-    boolean fits = hasRoom(fresh);
+    boolean fits = checkRoom(fresh);
     if (fits) {
       add(fresh);
     }
@@ -120,7 +120,7 @@ public final class Transit {
     return true;
   }
 
-  private boolean hasRoom(List<MulticastSplitter.Sorted> packets) {
+  private boolean checkRoom(List<MulticastSplitter.Sorted> packets) {
     for (MulticastSplitter.Sorted each : packets) {
       String destination = each.lane().destination();
       if (!custody.hasRoom(each.lane())) {

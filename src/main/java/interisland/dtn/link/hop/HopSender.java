@@ -216,7 +216,7 @@ public final class HopSender implements OutboundSession.Outcomes {
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     timing.setRealRate(rate.isBelowPlan() ? rate.bitsPerSecond() : Long.MAX_VALUE);
-    boolean unanswered = isOutOfPatience(timing, now);
+    boolean unanswered = checkPatienceSpent(timing, now);
     if (unanswered) {
       sessions.values().forEach(OutboundSession::giveUpAll);
     }
@@ -248,7 +248,7 @@ public final class HopSender implements OutboundSession.Outcomes {
   }
 
   /** On a thin link, the wait for any one report is minutes long. */
-  private boolean isOutOfPatience(Timing timing, long now) {
+  private boolean checkPatienceSpent(Timing timing, long now) {
     Window window =
         timing.window(now).filter(open -> open.isOpen(now)).map(rate::limit).orElse(null);
     if (window == null || unconfirmed() == 0 || !timing.isReportedPromptly(window, now)) {

@@ -226,14 +226,14 @@ public record Giving(Context context, Registry registry) {
                 sequence,
                 strand(apex.name()),
                 islands,
-                registry.own().followers.giversSerial(apex.name())));
+                registry.takeOwn().followers.giversSerial(apex.name())));
       }
     }
     return FollowerTable.of(followed);
   }
 
   private @Nullable Strand strand(Name apex) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     Listing listing = own.catalog.get(apex);
     Zone listed = listing == null ? null : own.held(listing.id());
     Strand strand = own.followers.strand(apex);

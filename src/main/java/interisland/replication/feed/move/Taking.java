@@ -183,7 +183,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     followed.stream()
         .filter(zone -> zone.serial() != null)
         .forEach(zone -> serials.put(zone.apex(), zone.serial()));
-    Followers followers = registry.own().followers;
+    Followers followers = registry.takeOwn().followers;
     serials.forEach(
         (apex, serial) -> {
           if (!isListed(apex)) {
@@ -193,7 +193,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   }
 
   private boolean isListed(Name apex) {
-    Listing listing = registry.own().catalog.get(apex);
+    Listing listing = registry.takeOwn().catalog.get(apex);
     return listing != null && !listing.hasMoved();
   }
 
@@ -253,7 +253,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   private void dropUnnamedFollowers(Deed deed, List<FollowerTable.Followed> followed) {
     Map<Name, List<String>> named = new HashMap<>();
     followed.forEach(each -> named.put(each.apex(), each.islands()));
-    Followers followers = registry.own().followers;
+    Followers followers = registry.takeOwn().followers;
     for (Name apex : followers.zones()) {
       if (registry.tenures.isAheadOfPapers(apex)
           && deed.equals(registry.tenures.deeds().of(apex))) {
@@ -274,7 +274,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       return;
     }
     Name apex = zone.apex();
-    Followers followers = registry.own().followers;
+    Followers followers = registry.takeOwn().followers;
     List<String> islands =
         zone.islands().stream()
             .flatMap(key -> new HubQuestions(context, registry).resolveOwn(apex, key).stream())
@@ -287,7 +287,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     if (registry.tenures.awaited().containsKey(apex)) {
       OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
       serials.inheritSequence(apex, zone.sequence());
-      Tails.Tail tail = registry.own().tails.all().get(apex);
+      Tails.Tail tail = registry.takeOwn().tails.all().get(apex);
       if (tail != null && tail.last() == zone.sequence()) {
         serials.expectBack(apex, tail.head()); // 0.6 noted that nowhere else
       }
@@ -304,7 +304,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   /** Renumbers a zone that was added ahead of its papers, and that no other island has seen. */
   private void goOnFrom(FollowerTable.Followed given, Zone added, List<String> islands) {
     Name apex = added.apex();
-    Followers followers = registry.own().followers;
+    Followers followers = registry.takeOwn().followers;
     UnopenedZones.Start start = registry.tenures.unopened.start(apex);
     long first = start != null ? start.sequence() : context.ledger().oldestSequence(apex);
     Head head = added.head();
@@ -378,7 +378,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       context.suffixes().current(name);
       registry.tenures.forgetHandOver(name);
       if (settings != null) {
-        settings.applyLate(context, registry.own(), zone, promise);
+        settings.applyLate(context, registry.takeOwn(), zone, promise);
       }
       registry.tenures.acknowledge(name, promise);
       return;

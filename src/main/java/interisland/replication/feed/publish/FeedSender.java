@@ -429,7 +429,7 @@ public final class FeedSender {
 
   private void endRests() {
     resting.clear();
-    pump(registry.get().own());
+    pump(registry.get().takeOwn());
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */

@@ -50,7 +50,7 @@ public final class Hiding {
 
   /** Follows up a change to the hidden patterns, and says whether there was one. */
   public boolean announce(List<ZonePattern> before) {
-    Feed own = registry.get().own();
+    Feed own = registry.get().takeOwn();
     Choice old = new Choice(before);
     List<Long> delisted = new ArrayList<>();
     for (Zone zone : context.editor().snapshot().all()) {
@@ -87,7 +87,7 @@ public final class Hiding {
 
   /** Follows up a change in what other islands may know of a zone. */
   public void follow(Name apex) {
-    publisher.replaced(registry.get().own(), apex);
+    publisher.replaced(registry.get().takeOwn(), apex);
     changed.accept(apex);
   }
 
@@ -118,7 +118,7 @@ public final class Hiding {
       published.remove(
           Collections.min(published.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
-    publisher.hid(registry.get().own());
+    publisher.hid(registry.get().takeOwn());
   }
 
   /** The patterns that hide anything at or below a suffix, cut down to it. */
@@ -159,7 +159,7 @@ public final class Hiding {
    */
   public void hideAgain(List<ZonePattern> patterns) {
     if (!inherit(patterns, _ -> false)) {
-      List.copyOf(registry.get().own().tails.all().keySet()).stream()
+      List.copyOf(registry.get().takeOwn().tails.all().keySet()).stream()
           .filter(new Choice(patterns)::matches)
           .forEach(new Partings(context, registry.get())::dropTail);
       context.suffixes().all().stream()
@@ -248,7 +248,7 @@ public final class Hiding {
     Registry.Settings settings = registry.get().settings;
     settings.suffixesFollowed = context.suffixes().version();
     registry.get().claims.reviewSoon();
-    Feed own = registry.get().own();
+    Feed own = registry.get().takeOwn();
     SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
     apexes.addAll(context.suffixes().awaiting());
     apexes.addAll(registry.get().tenures.awaited().keySet());

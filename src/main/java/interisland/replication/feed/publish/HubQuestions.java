@@ -123,7 +123,7 @@ public record HubQuestions(Context context, Registry registry) {
     if (each == null || !each.hub().equals(context.island())) {
       return List.of(key);
     }
-    Feed feed = registry.feeds.get(each.origin());
+    Feed feed = registry.peek(each.origin());
     List<String> keys = new ArrayList<>(served(each, apex));
     if (feed != null) {
       keys.addAll(registry.holders(feed, apex).keySet());
@@ -132,7 +132,7 @@ public record HubQuestions(Context context, Registry registry) {
   }
 
   private void forEach(BiConsumer<Name, Unreported> action) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     SortedSet<Name> zones = new TreeSet<>(own.followers.zones());
     zones.addAll(own.tails.all().keySet());
     for (Name apex : zones) {
@@ -148,7 +148,7 @@ public record HubQuestions(Context context, Registry registry) {
 
   /** Returns whether anything was kept for the key. */
   private boolean replace(Name apex, String key, Collection<String> keys) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     Partings partings = new Partings(context, registry);
     boolean inTail = own.tails.sent(apex, key) != null;
     if (inTail) {

@@ -72,7 +72,7 @@ public record Partings(Context context, Registry registry) {
 
   /** Call it before our own list takes a change, while the subscribers' places are still known. */
   void beforeListing(Catalog.Change change) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     if (own.epoch() != context.replica().epoch()) {
       restored();
       return;
@@ -117,7 +117,7 @@ public record Partings(Context context, Registry registry) {
 
   /** The histories of our own zones have ended. Those of moved and awaited zones go on. */
   private void restored() {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     for (Name apex : own.followers.zones()) {
       if (!registry.tenures.awaited().containsKey(apex)) {
         own.followers.of(apex).forEach(island -> dropFollower(apex, island));
@@ -134,7 +134,7 @@ public record Partings(Context context, Registry registry) {
 
   /** Whether a zone that moved away is about to take the place of its mark. */
   private boolean hasComeBack(Name apex, Tails.Tail tail) {
-    Listing old = registry.own().catalog.get(apex);
+    Listing old = registry.takeOwn().catalog.get(apex);
     return tail.taker() != null && old != null && old.hasMoved();
   }
 
@@ -146,7 +146,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   private void keepTail(Zone zone, long first, Strand strand, SortedMap<String, Long> holders) {
-    Tails.Tail old = registry.own().tails.all().get(zone.apex());
+    Tails.Tail old = registry.takeOwn().tails.all().get(zone.apex());
     if (old != null && (old.withdrawn() || !old.strand().goesOnIn(strand.began()))) {
       dropTail(zone.apex());
     }
@@ -159,13 +159,13 @@ public record Partings(Context context, Registry registry) {
       long from = Math.clamp(Collections.min(holders.values()), oldest, last);
       noteBreak(zone.apex(), from);
       new TailSteps(context).copy(zone, from, first);
-      registry.own().tails.extend(zone.apex(), zone.head(), strand, holders.keySet(), taker);
+      registry.takeOwn().tails.extend(zone.apex(), zone.head(), strand, holders.keySet(), taker);
     }
   }
 
   /** Notes how a tail that ended in a move leads to the transactions after this sequence. */
   private void noteBreak(Name apex, long from) {
-    Tails tails = registry.own().tails;
+    Tails tails = registry.takeOwn().tails;
     Tails.Tail old = tails.all().get(apex);
     String taker = old == null ? null : old.taker();
     if (old == null || taker == null) {
@@ -181,7 +181,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   void afterListing(Catalog.Change change) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     for (Listing listing : change.listed()) {
       Name apex = listing.apex();
       if (listing.shape().whole()
@@ -218,8 +218,8 @@ public record Partings(Context context, Registry registry) {
 
   /** The strand of a zone that is listed. It goes on if only the serial has changed in a move. */
   private Strand entering(Zone zone) {
-    Strand before = registry.own().followers.strand(zone.apex());
-    Integer serial = registry.own().followers.giversSerial(zone.apex());
+    Strand before = registry.takeOwn().followers.strand(zone.apex());
+    Integer serial = registry.takeOwn().followers.giversSerial(zone.apex());
     byte[] digest = zone.head().digest();
     if (before != null && serial != null) {
       byte[] given = new Ledger.Copy(zone, digest).withSerial(serial).digest();
@@ -232,7 +232,7 @@ public record Partings(Context context, Registry registry) {
 
   /** The ends of the tails, and the first versions, that other islands may know of. */
   List<Control.Place> kept() {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     List<Control.Place> places = new ArrayList<>();
     own.tails
         .all()
@@ -254,12 +254,13 @@ public record Partings(Context context, Registry registry) {
   private boolean mayLeave(Name apex) {
     return !isWithdrawn(apex)
         && (!isOurs(apex)
-            || (registry.own().catalog.get(apex) != null && !context.suffixes().isClosed(apex)));
+            || (registry.takeOwn().catalog.get(apex) != null
+                && !context.suffixes().isClosed(apex)));
   }
 
   /** Call it when a list or a deed has changed, as the zones' next holders may tell nothing. */
   public void noteWithdrawals() {
-    Tails tails = registry.own().tails;
+    Tails tails = registry.takeOwn().tails;
     for (Name apex : List.copyOf(tails.all().keySet())) {
       tails.noteWithdrawn(apex, isWithdrawn(apex));
       if (tails.awaitsHolder(apex) && isPublished(apex) && hasHeardHolder(apex)) {
@@ -270,7 +271,7 @@ public record Partings(Context context, Registry registry) {
 
   /** Whether the list of a published zone's holder was made after our last restore. */
   private boolean hasHeardHolder(Name apex) {
-    Feed feed = requireNonNull(registry.feeds.get(registry.tenures.deeds().holder(apex)));
+    Feed feed = requireNonNull(registry.peek(registry.tenures.deeds().holder(apex)));
     long restoredAt = Math.min(registry.settings.restoredAt, context.replica().time());
     return feed.own
         || (!feed.recovery.isUnconfirmed()
@@ -283,25 +284,25 @@ public record Partings(Context context, Registry registry) {
    * tells no strand, as those of 0.5 do, may follow a {@code hide} that was never heard here.
    */
   private boolean isWithdrawn(Name apex) {
-    Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
+    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.all().get(apex));
     if (!isPublished(apex)) {
       return tail.withdrawn() || registry.isHidden(apex) || abroad(apex) == Abroad.WITHDRAWN;
     }
     Long began = publishedStrand(apex);
     return began == null
-        ? tail.withdrawn() || !isOurs(apex) || registry.own().tails.awaitsHolder(apex)
+        ? tail.withdrawn() || !isOurs(apex) || registry.takeOwn().tails.awaitsHolder(apex)
         : !tail.strand().goesOnIn(began);
   }
 
   private boolean isPublished(Name apex) {
-    Listing listing = registry.own().catalog.get(apex);
+    Listing listing = registry.takeOwn().catalog.get(apex);
     return isOurs(apex) ? listing != null && !listing.hasMoved() : abroad(apex) == Abroad.PUBLISHED;
   }
 
   /** Where a published zone's strand began, or null if its holder keeps nothing for followers. */
   private @Nullable Long publishedStrand(Name apex) {
     if (isOurs(apex)) {
-      Strand strand = registry.own().followers.strand(apex);
+      Strand strand = registry.takeOwn().followers.strand(apex);
       return strand == null ? null : strand.began();
     }
     return toldBy(registry.tenures.deeds().holder(apex)).strands().get(apex);
@@ -320,7 +321,7 @@ public record Partings(Context context, Registry registry) {
 
   private Abroad abroad(Name apex) {
     String holder = registry.tenures.deeds().holder(apex);
-    Feed feed = holder == null ? null : registry.feeds.get(holder);
+    Feed feed = holder == null ? null : registry.peek(holder);
     if (feed == null || feed.own || !feed.listed() || !registry.claims.speaksFor(feed, apex)) {
       return Abroad.ON_ITS_WAY;
     }
@@ -383,7 +384,7 @@ public record Partings(Context context, Registry registry) {
   /** An island repeats its question, so one is ignored while transactions may be on their way. */
   public void asked(String island, Control.AskTails question) {
     context.spendOnZones(question.places().size());
-    Tails tails = registry.own().tails;
+    Tails tails = registry.takeOwn().tails;
     boolean quiet =
         context.transport().unacknowledgedSince(island, SessionStream.BULK.channel).isEmpty();
     for (Control.Place place : question.places()) {
@@ -406,9 +407,9 @@ public record Partings(Context context, Registry registry) {
 
   /** Sends an island the next parts of the tails that it has asked for. */
   public void sendTails(String island) {
-    Tails tails = registry.own().tails;
+    Tails tails = registry.takeOwn().tails;
     for (long work = 0; work < Transport.WORK_A_COMMAND; ) {
-      Name apex = dueTail(registry.own(), island);
+      Name apex = dueTail(registry.takeOwn(), island);
       if (apex == null) {
         return;
       }
@@ -438,12 +439,12 @@ public record Partings(Context context, Registry registry) {
     if (!mayLeave(apex)) {
       return TailPart.end(apex, sent.sequence(), null);
     }
-    Tails.Tail tail = requireNonNull(registry.own().tails.all().get(apex));
+    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.all().get(apex));
     long at = sent.sequence();
     String next = at == tail.last() ? tail.taker() : tail.breaks().get(at);
     if (next != null && endOfTailAt(next, apex) > at) {
       return TailPart.end(
-          apex, at, new TailPart.Onward(next, requireNonNull(registry.feeds.get(next)).epoch()));
+          apex, at, new TailPart.Onward(next, requireNonNull(registry.peek(next)).epoch()));
     }
     return new TailSteps(context).next(apex, sent, tail.head());
   }
@@ -468,13 +469,13 @@ public record Partings(Context context, Registry registry) {
 
   private Resumptions toldBy(@Nullable String island) {
     Feed feed =
-        island != null && registry.topology().isIsland(island) ? registry.feeds.get(island) : null;
+        island != null && registry.topology().isIsland(island) ? registry.peek(island) : null;
     return feed == null || feed.own ? Resumptions.NONE : feed.heartbeat.resumptions();
   }
 
   public void unneeded(String island, Control.Unneeded answer) {
     context.spendOnZones(answer.places().size());
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     for (Control.Place place : answer.places()) {
       Tails.Tail tail = own.tails.all().get(place.apex());
       Listing listing = own.catalog.get(place.id());
@@ -507,7 +508,7 @@ public record Partings(Context context, Registry registry) {
   /** Once an hour, drops what can serve nobody, and asks each island if it still needs the rest. */
   public void review() {
     long now = context.replica().time();
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     if (!own.followers.beginReview(now / REVIEW_MS)) {
       return;
     }
@@ -532,7 +533,7 @@ public record Partings(Context context, Registry registry) {
   /** Asks the chosen islands if they still need these places, and the chosen hubs who else may. */
   void ask(List<Control.Place> kept, Predicate<String> chosen) {
     long now = context.replica().time();
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     SortedMap<String, List<Control.Place>> byIsland = new TreeMap<>();
     for (Control.Place place : kept) {
       (place.id() == Control.Place.UNLISTED
@@ -572,7 +573,7 @@ public record Partings(Context context, Registry registry) {
   /** Whether a copy may still come that goes on from the history of a replica which has moved. */
   private boolean mayGoOn(Name apex) {
     String holder = registry.topology().owner(apex);
-    Feed feed = holder == null ? null : registry.feeds.get(holder);
+    Feed feed = holder == null ? null : registry.peek(holder);
     return feed != null
         && feed.wants(apex)
         && (feed.catalog.get(apex) != null
@@ -582,7 +583,7 @@ public record Partings(Context context, Registry registry) {
 
   /** Drops the tails and followers that pass a test of apex and island. Returns whether any did. */
   private boolean drop(BiPredicate<Name, String> spent) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     boolean any = false;
     for (var tail : new TreeMap<>(own.tails.all()).entrySet()) {
       for (String island : List.copyOf(tail.getValue().islands().keySet())) {
@@ -604,7 +605,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   public void dropFollower(Name apex, String island) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     own.dropFollower(apex, island);
     Listing listing = own.catalog.get(apex);
     if (listing != null) {
@@ -613,14 +614,14 @@ public record Partings(Context context, Registry registry) {
   }
 
   void dropTail(Name apex) {
-    Tails.Tail tail = registry.own().tails.all().get(apex);
+    Tails.Tail tail = registry.takeOwn().tails.all().get(apex);
     if (tail != null) {
       List.copyOf(tail.islands().keySet()).forEach(island -> dropTail(apex, island));
     }
   }
 
   void dropTail(Name apex, String island) {
-    if (registry.own().tails.remove(apex, island)) {
+    if (registry.takeOwn().tails.remove(apex, island)) {
       new TailSteps(context).delete(apex);
     }
   }

@@ -34,7 +34,7 @@ public record Retirement(Context context, Registry registry) {
   /** At the end of a log entry, sends the questions and the answers that are due. */
   @SuppressWarnings("ReferenceEquality") // comparing whole directories on every entry would be slow
   public void review() {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     Federation federation = registry.topology().federation;
     if (own.giversFoundIn != federation) {
       own.giversFoundIn = federation;
@@ -61,19 +61,19 @@ public record Retirement(Context context, Registry registry) {
 
   /** Repeats the question, which a restore at either end may have lost. Only in a command. */
   public void askAgain(String giver) {
-    if (registry.own().givers.asked(giver) != null && isQuiet(giver)) {
+    if (registry.takeOwn().givers.asked(giver) != null && isQuiet(giver)) {
       ask(giver);
     }
   }
 
   private void ask(String giver) {
-    long deeds = requireNonNull(registry.own().givers.asked(giver)).deeds();
+    long deeds = requireNonNull(registry.takeOwn().givers.asked(giver)).deeds();
     context.send(giver, new Control(giver, 0, new Control.AskNeeded(deeds)));
   }
 
   /** Answers an authority. Subscribers that lack nothing only say so when they are asked. */
   public void asked(String authority, Control.AskNeeded question) {
-    Control.Needed told = registry.own().givers.told().get(authority);
+    Control.Needed told = registry.takeOwn().givers.told().get(authority);
     boolean repeated = told != null && told.deeds() == question.deeds();
     tell(authority, question.deeds());
     Partings partings = new Partings(context, registry);
@@ -89,13 +89,13 @@ public record Retirement(Context context, Registry registry) {
 
   private void tell(String authority, long deeds) {
     Control.Needed answer = answer(deeds);
-    registry.own().givers.noteTold(authority, answer);
+    registry.takeOwn().givers.noteTold(authority, answer);
     context.send(authority, new Control(context.island(), 0, answer));
   }
 
   /** The tail of a zone that has never left would go with the zone, and does not count. */
   private Control.Needed answer(long deeds) {
-    for (var each : registry.own().tails.all().entrySet()) {
+    for (var each : registry.takeOwn().tails.all().entrySet()) {
       Name apex = each.getKey();
       if (!each.getValue().withdrawn()
           && (each.getValue().taker() != null
@@ -202,6 +202,6 @@ public record Retirement(Context context, Registry registry) {
   }
 
   private Feed own() {
-    return requireNonNull(registry.feeds.get(context.island()));
+    return requireNonNull(registry.peek(context.island()));
   }
 }

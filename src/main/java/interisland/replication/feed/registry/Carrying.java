@@ -124,7 +124,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   /** Call it before a new listing is placed, so that the copy which follows can be taken. */
   void listed(Name apex) {
     Zone zone = context.zone(apex);
-    Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
     if (feed != null && feed.forks.isParked(apex)) {
       var _ = settle(feed, apex);
     }
@@ -147,7 +147,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   private void placeAnew(Name apex) {
     String holder = registry.tenures.deeds().holder(apex);
-    Feed feed = holder == null ? null : registry.find(holder);
+    Feed feed = holder == null ? null : registry.take(holder);
     Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
     if (feed != null && listing != null) {
       replicas.place(feed, listing);
@@ -175,7 +175,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
           .forks
           .carry(apex, carried.heldBy(deed.holder(), deed.since()));
     }
-    Feed holder = registry.feeds.get(deed.holder());
+    Feed holder = registry.peek(deed.holder());
     if (holder == null || !hasSpoken(holder, apex)) {
       return false;
     }
@@ -249,7 +249,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /** The islands whose lists name a tail that goes past this sequence. */
   private Stream<String> islandsWithTail(Name apex, long sequence) {
-    return registry.feeds.values().stream()
+    return registry.feeds().values().stream()
         .filter(each -> each.heartbeat.resumptions().tails().getOrDefault(apex, -1L) > sequence)
         .map(each -> each.origin);
   }

@@ -110,7 +110,7 @@ public final class Caveats {
 
   /** Whether another island's request for the name must wait, as the reply would be a denial. */
   public boolean holdsBack(Name name, Predicate<Name> hidden) {
-    Feed own = registry.feeds.get(context.island());
+    Feed own = registry.peek(context.island());
     return own != null
         && !own.caveats.isEmpty()
         && UnknownCuts.awaitsCaveat(context.editor().snapshot(), name, hidden, own.caveats::has);

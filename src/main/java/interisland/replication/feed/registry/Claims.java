@@ -54,7 +54,7 @@ public final class Claims {
   private final NavigableSet<String> withLingering = new TreeSet<>();
 
   Claims(Context context, Registry registry, FeedEvents events) {
-    withLingering.addAll(registry.feeds.keySet());
+    withLingering.addAll(registry.feeds().keySet());
     this.context = context;
     this.registry = registry;
     this.events = events;
@@ -78,7 +78,7 @@ public final class Claims {
    * Whether a replica holds its place against another origin's zone, until its own feed drops it.
    */
   boolean isTaken(@Nullable Zone zone) {
-    Feed feed = zone == null ? null : registry.feeds.get(zone.info().origin());
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
     return keeps(zone) || (zone != null && feed != null && feed.forks.isWithdrawn(zone.apex()));
   }
 
@@ -104,14 +104,13 @@ public final class Claims {
       reviewOnce(replicas, serving);
     }
     for (String origin : withLingering) {
-      liftCaveats(
-          Objects.requireNonNull(registry.feeds.get(origin)), new Remnants(context, replicas));
+      liftCaveats(Objects.requireNonNull(registry.peek(origin)), new Remnants(context, replicas));
     }
     withLingering.removeIf(origin -> !hasLingering(origin));
   }
 
   private boolean hasLingering(String origin) {
-    return !Objects.requireNonNull(registry.feeds.get(origin)).caveats.lingering().isEmpty();
+    return !Objects.requireNonNull(registry.peek(origin)).caveats.lingering().isEmpty();
   }
 
   /** Lifts each lingering caveat whose replica has caught up with the list that ended it. */
@@ -141,7 +140,7 @@ public final class Claims {
 
   private void reviewOnce(Replicas replicas, Serving serving) {
     reviewDue = false;
-    registry.feeds.keySet().stream().filter(this::hasLingering).forEach(withLingering::add);
+    registry.feeds().keySet().stream().filter(this::hasLingering).forEach(withLingering::add);
     registry.tenures.state.unlisted.removeIf(name -> !lacksListedDeeds(name));
     Zones before = context.editor().snapshot();
     Map<Name, Claim> claims = claims(before);
@@ -213,7 +212,7 @@ public final class Claims {
     FeedTopology topology = registry.topology();
     for (Name apex : context.suffixes().local().all().toList()) {
       String holder = topology.owner(apex);
-      if (holder != null && !registry.feeds.containsKey(holder)) {
+      if (holder != null && !registry.feeds().containsKey(holder)) {
         registry.follow(holder);
       }
       if (topology.federation.excerpt() == null) {
@@ -242,7 +241,7 @@ public final class Claims {
     if (deed == null || deed.holder().equals(context.island())) {
       return false;
     }
-    Feed feed = registry.feeds.get(deed.holder());
+    Feed feed = registry.peek(deed.holder());
     // A list without deeds speaks only for generation 0, so no later generation needs this.
     return deed.since() == 0 && (feed == null || feed.deeds.get() == null);
   }
@@ -254,7 +253,7 @@ public final class Claims {
     bounds.addAll(tenures.state.unlisted);
     bounds.addAll(context.suffixes().awaiting());
     deeds.all().forEach(deed -> bounds.add(deed.suffix()));
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.feeds().values()) {
       bounds.addAll(feed.seams.uncharted());
       ListedDeeds listed = feed.deeds.get();
       if (!feed.own && listed != null) {
@@ -287,7 +286,7 @@ public final class Claims {
   /** Gives each claim its private names and its new local zones. */
   private void addNames(Map<Name, Claim> claims) {
     Map<Name, SortedSet<Name>> taken = new HashMap<>();
-    for (Feed feed : registry.feeds.values()) {
+    for (Feed feed : registry.feeds().values()) {
       ListedDeeds listed = feed.own ? null : feed.deeds.get();
       for (Name name : listed == null ? List.<Name>of() : listed.privateNames()) {
         Claim claim = Deeds.nearest(name, claims::get);
@@ -369,7 +368,7 @@ public final class Claims {
       // The island above may not deny these names until an authority has given them to it.
       return above == null ? null : Claim.awaited(name, Claim.NOBODY);
     }
-    Feed feed = registry.feeds.get(holder);
+    Feed feed = registry.peek(holder);
     if (holder.equals(context.island())) {
       return registry.tenures.awaited().containsKey(name) || context.suffixes().awaitsOrder(name)
           ? Claim.awaited(name, holder)

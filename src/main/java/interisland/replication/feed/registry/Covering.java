@@ -30,7 +30,7 @@ public record Covering(
       throw conflict(apex, "has moved to this island, and must first be added or given up");
     }
     Zone zone = context.zone(apex);
-    Feed feed = zone == null ? null : registry.get().feeds.get(zone.info().origin());
+    Feed feed = zone == null ? null : registry.get().peek(zone.info().origin());
     if (feed == null || feed.own) {
       return;
     }

@@ -47,7 +47,7 @@ public record EndedSessions(Context context, Registry registry) {
     String self = context.island();
     Set<String> untold = new TreeSet<>(registry.topology().federation.islands());
     untold.remove(self);
-    registry.feeds.values().forEach(feed -> untold.removeAll(feed.subscribers.keySet()));
+    registry.feeds().values().forEach(feed -> untold.removeAll(feed.subscribers.keySet()));
     untold.stream()
         .filter(island -> registry.topology().upstream(self, island).equals(self))
         .forEach(island -> registry.settings.orphans.add(new Registry.Orphan(island, self, ALL)));

@@ -31,7 +31,7 @@ public record LostHides(Context context, Registry registry) {
    * @param before what was hidden before the order
    */
   public void announce(List<Long> ids, Choice before) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     List<String> islands =
         own.subscribers.keySet().stream().filter(registry.topology()::isIsland).toList();
     tell(islands, own.epoch(), ids);
@@ -56,7 +56,7 @@ public record LostHides(Context context, Registry registry) {
   }
 
   private void tell(List<String> islands, long listedIn, List<Long> ids) {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     for (List<Long> some : inMessages(ids)) {
       var hid = new Control.Hid(own.epoch(), own.heartbeat.signed().number(), listedIn, some);
       islands.forEach(island -> context.send(island, new Control(own.origin, 0, hid)));
@@ -103,7 +103,7 @@ public record LostHides(Context context, Registry registry) {
 
   /** At a subscriber: keeps the origin's notice, whether it comes before its list or after. */
   public void note(String origin, Control.Hid hid) {
-    Feed feed = registry.find(origin);
+    Feed feed = registry.take(origin);
     if (feed == null) {
       return;
     }
@@ -153,7 +153,7 @@ public record LostHides(Context context, Registry registry) {
    * numbers in its list.
    */
   public void restoring() {
-    Feed own = registry.own();
+    Feed own = registry.takeOwn();
     registry.settings.restoredBeats.put(own.epoch(), own.heartbeat.signed().number());
     registry.settings.restoredHideOrders.put(own.epoch(), registry.settings.hideOrders);
     for (Listing listing : own.catalog.all()) {
@@ -174,7 +174,7 @@ public record LostHides(Context context, Registry registry) {
   public void opened(String island, long itsEpoch) {
     if (registry.settings.restoredAt != 0) {
       boolean first = registry.settings.hidesHeard.add(island);
-      if (first || itsEpoch != registry.own().epoch()) {
+      if (first || itsEpoch != registry.takeOwn().epoch()) {
         tellOfRestored(List.of(island), _ -> true);
       }
     }

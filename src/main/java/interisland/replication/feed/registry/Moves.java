@@ -63,14 +63,14 @@ public final class Moves {
   void reassign(Replicas replicas, Serving serving) {
     findCeded();
     for (Name apex :
-        Stream.concat(ceded.stream(), registry.own().tails.all().keySet().stream()).toList()) {
+        Stream.concat(ceded.stream(), registry.takeOwn().tails.all().keySet().stream()).toList()) {
       String holder = registry.tenures.deeds().holder(apex);
       if (holder != null && registry.topology().isIsland(holder)) {
         registry.follow(holder);
       }
     }
     for (boolean gaining : new boolean[] {false, true}) {
-      for (Feed feed : registry.all()) {
+      for (Feed feed : registry.takeAll()) {
         if (!feed.own
             && feed.catalog.all().stream()
                 .anyMatch(listing -> isMisplaced(replicas, feed, listing, gaining))) {
@@ -81,7 +81,7 @@ public final class Moves {
     }
     dropUnlisted(replicas);
     // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
-    for (Feed feed : registry.all()) {
+    for (Feed feed : registry.takeAll()) {
       List<Listing> listings = feed.catalog.all();
       feed.served().stream()
           .filter(subscriber -> !subscriber.state.opening)
@@ -94,7 +94,7 @@ public final class Moves {
   /** A reply can bring a partial replica before any list has named it. */
   private void dropUnlisted(Replicas replicas) {
     for (Zone zone : context.editor().snapshot().all()) {
-      Feed feed = registry.find(zone.info().origin());
+      Feed feed = registry.take(zone.info().origin());
       if (feed == null || feed.own) {
         continue;
       }
@@ -117,7 +117,7 @@ public final class Moves {
    * show that. The origin's next list does, and leaves it together with the deed.
    */
   boolean keeps(@Nullable Zone zone) {
-    Feed feed = zone == null || !zone.whole() ? null : registry.feeds.get(zone.info().origin());
+    Feed feed = zone == null || !zone.whole() ? null : registry.peek(zone.info().origin());
     if (zone == null || feed == null || feed.own) {
       return false;
     }
@@ -261,7 +261,7 @@ public final class Moves {
 
   private @Nullable Feed holdersFeed(Name apex) {
     String holder = registry.tenures.deeds().holder(apex);
-    return holder == null ? null : registry.feeds.get(holder);
+    return holder == null ? null : registry.peek(holder);
   }
 
   /**

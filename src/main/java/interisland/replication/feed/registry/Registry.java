@@ -22,6 +22,7 @@ import interisland.replication.feed.wire.FeedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -124,10 +125,8 @@ public final class Registry {
   public final Claims claims;
   public final Moves moves;
 
-  /**
-   * Only for reading. A command takes its feeds by {@link #follow}, {@link #find} or {@link #all}.
-   */
-  public final NavigableMap<String, Feed> feeds = new TreeMap<>();
+  private final NavigableMap<String, Feed> feeds = new TreeMap<>();
+  private final NavigableMap<String, Feed> view = Collections.unmodifiableNavigableMap(feeds);
 
   /** The feeds that may have changed in this log entry, and since the last flush. */
   private final SortedMap<String, Feed> inEntry = new TreeMap<>();
@@ -196,10 +195,21 @@ public final class Registry {
     return topology;
   }
 
-  public Feed own() {
+  /** The origin's feed, only for reading. A command <em>takes</em> a feed that it may change. */
+  public @Nullable Feed peek(String origin) {
+    return feeds.get(origin);
+  }
+
+  /** Every feed by its origin, only for reading. */
+  public NavigableMap<String, Feed> feeds() {
+    return view;
+  }
+
+  public Feed takeOwn() {
     return follow(context.island());
   }
 
+  /** Takes the feed, which begins if there is none. It is reviewed when the log entry ends. */
   public Feed follow(String origin) {
     Feed feed = feeds.get(origin);
     if (feed == null) {
@@ -214,11 +224,11 @@ public final class Registry {
     return feed;
   }
 
-  public @Nullable Feed find(String origin) {
+  public @Nullable Feed take(String origin) {
     return feeds.containsKey(origin) ? follow(origin) : null;
   }
 
-  public Collection<Feed> all() {
+  public Collection<Feed> takeAll() {
     inEntry.putAll(feeds);
     return feeds.values();
   }
@@ -379,7 +389,7 @@ public final class Registry {
     FeedTopology before = previous;
     previous = topology();
     if (before != null && !before.hasSameWays(previous)) {
-      all().forEach(feed -> serving.standIns.replanned(feed, before));
+      takeAll().forEach(feed -> serving.standIns.replanned(feed, before));
     }
   }
 
@@ -493,7 +503,7 @@ public final class Registry {
 
   /** See {@link Feed#holders}. */
   public SortedMap<String, Long> holders(Name apex) {
-    return holders(own(), apex);
+    return holders(takeOwn(), apex);
   }
 
   public SortedMap<String, Long> holders(Feed feed, Name apex) {

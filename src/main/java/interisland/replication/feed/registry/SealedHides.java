@@ -54,7 +54,7 @@ public record SealedHides(Context context, Registry registry) {
 
   private void sendToAll() {
     registry.settings.hidesSealedWith = keyIds();
-    SortedSet<String> islands = new TreeSet<>(registry.own().subscribers.keySet());
+    SortedSet<String> islands = new TreeSet<>(registry.takeOwn().subscribers.keySet());
     islands.addAll(context.directory().witnesses());
     send(islands);
   }
@@ -74,8 +74,9 @@ public record SealedHides(Context context, Registry registry) {
     if ((hidden.isEmpty() && settings.hideOrders == 0) || !keyring.knows(context.island())) {
       return;
     }
-    ByteWriter text = new ByteWriter().varint(registry.own().epoch()).varint(settings.hideOrders);
-    text.varint(registry.own().heartbeat.signed().number()).varint(hidden.size());
+    ByteWriter text =
+        new ByteWriter().varint(registry.takeOwn().epoch()).varint(settings.hideOrders);
+    text.varint(registry.takeOwn().heartbeat.signed().number()).varint(hidden.size());
     hidden.forEach(pattern -> text.sized(pattern.name().wire()));
     writeEarlier(text);
     byte[] plain = text.toBytes();

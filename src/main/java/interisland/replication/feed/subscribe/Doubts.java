@@ -56,7 +56,7 @@ public record Doubts(Context context, Registry registry, Replicas replicas) {
 
   /** Takes the origin's answer. A replica that it does not know stays aside, now as a fork. */
   public void hear(String origin, Control.Judged answer) {
-    Feed feed = registry.find(origin);
+    Feed feed = registry.take(origin);
     if (feed == null || feed.incoming.isUnderWay()) {
       return; // the question is repeated once the long list has been taken
     }

@@ -61,7 +61,7 @@ public record ForgottenZones(Context context, Registry registry, Replicas replic
    * changes, so it is only withheld until an adoption.
    */
   public void withdraw(String origin, List<ZonePattern> apexes) {
-    Feed feed = registry.find(origin);
+    Feed feed = registry.take(origin);
     for (ZonePattern pattern : apexes) {
       Name apex = pattern.name();
       if (feed == null || !feed.keepsUnlisted(apex)) {

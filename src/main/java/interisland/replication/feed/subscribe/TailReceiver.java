@@ -59,7 +59,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
   }
 
   public void read(String origin, FeedEnvelope envelope) {
-    Feed feed = registry.find(origin);
+    Feed feed = registry.take(origin);
     byte[] message = feed == null ? null : join(origin, envelope);
     if (feed == null || message == null) {
       return;
@@ -197,7 +197,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
   /** Gives up these zones' draining and parked replicas, and returns whether there were any. */
   public boolean giveUp(Predicate<Name> chosen) {
     boolean any = false;
-    for (Feed feed : List.copyOf(registry.feeds.values())) {
+    for (Feed feed : List.copyOf(registry.feeds().values())) {
       for (Name apex : feed.forks.draining().stream().filter(chosen).toList()) {
         release(registry.follow(feed.origin), apex);
         any = true;
@@ -248,14 +248,14 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     Name apex = place.apex();
     if (place.id() == Control.Place.UNLISTED) {
       Zone zone = context.zone(apex); // it may still be an earlier origin's
-      Feed from = registry.feeds.get(origin);
+      Feed from = registry.peek(origin);
       return zone != null
           && zone.whole()
           && !zone.info().origin().equals(context.island())
           && (zone.head().sequence() < place.sequence()
               || (from != null && from.forks.draining().contains(apex)));
     }
-    Feed feed = registry.feeds.get(origin);
+    Feed feed = registry.peek(origin);
     boolean wanted =
         ZonePattern.anyMatches(registry.settings.patterns, apex)
             || (feed != null && feed.wants(apex));
