@@ -271,7 +271,8 @@ public record Partings(Context context, Registry registry) {
 
   /** Whether the list of a published zone's holder was made after our last restore. */
   private boolean hasHeardHolder(Name apex) {
-    Feed feed = requireNonNull(registry.peek(registry.tenures.deeds().holder(apex)));
+    Feed feed =
+        requireNonNull(registry.peek(requireNonNull(registry.tenures.deeds().holder(apex))));
     long restoredAt = Math.min(registry.settings.restoredAt, context.replica().time());
     return feed.own
         || (!feed.recovery.isUnconfirmed()
