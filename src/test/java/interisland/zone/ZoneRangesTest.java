@@ -45,7 +45,7 @@ class ZoneRangesTest {
     }
     tables.install(
         builder.finish(),
-        new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN, false),
+        new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN),
         new Head(1, 2, new byte[] {3}, new byte[] {4}));
   }
 

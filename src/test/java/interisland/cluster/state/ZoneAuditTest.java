@@ -36,7 +36,7 @@ class ZoneAuditTest {
     replica.entry(
         () ->
             new StoredLedger(replica.state.store(), zones)
-                .create(builder.finish(), new ZoneInfo("earth", 1, 0, false), 1));
+                .create(builder.finish(), new ZoneInfo("earth", 1, 0), 1));
     replica.state.add(new ZoneAudit(replica.state, _ -> {})).reload();
     scheduler.runFor(1000);
     assertThat(isUnsound()).isFalse();
