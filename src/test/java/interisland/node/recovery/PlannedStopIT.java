@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -63,7 +64,8 @@ class PlannedStopIT {
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.setSoTimeout(10_000);
       DatagramPacket packet =
-          new DatagramPacket(new byte[1], 1, new InetSocketAddress("127.0.0.1", port));
+          new DatagramPacket(
+              new byte[1], 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
       socket.send(packet);
       socket.receive(packet);
       return (char) packet.getData()[0];
