@@ -76,6 +76,14 @@ final class Quorum {
     return groups.length > 1;
   }
 
+  int silentPeers() {
+    int silent = 0;
+    for (FencePeer peer : peers) {
+      silent += peer.responsive() ? 0 : 1;
+    }
+    return silent;
+  }
+
   /** Whether this node votes, and hears from enough of the others. */
   boolean withinReach() {
     int nodes = SELF;

@@ -32,6 +32,10 @@ final class FenceIsland {
   final List<View> log = new ArrayList<>();
   final Map<String, Node> nodes = new TreeMap<>();
   final Set<String> cutLinks = new HashSet<>();
+
+  /** What each datagram to or from a node takes besides the usual delay. */
+  final Map<String, Integer> furtherMicros = new TreeMap<>();
+
   final List<Runnable> recording = new ArrayList<>();
   double loss;
   int leastDelayMicros = 1;
@@ -197,6 +201,7 @@ final class FenceIsland {
     if (recording.size() < 5000) {
       recording.add(arrive);
     }
-    world.scheduleNanos(1000L * (leastDelayMicros + random.nextInt(delayMicros)), arrive);
+    int further = furtherMicros.getOrDefault(from, 0) + furtherMicros.getOrDefault(to, 0);
+    world.scheduleNanos(1000L * (leastDelayMicros + further + random.nextInt(delayMicros)), arrive);
   }
 }

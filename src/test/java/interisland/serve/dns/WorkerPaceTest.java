@@ -44,6 +44,13 @@ class WorkerPaceTest {
     assertThat(pace.nanosToGather(now, ROUND)).isZero();
   }
 
+  @Test
+  void inAHurryNeitherTheGapNorALongRoundHoldsQueriesForOverAMillisecond() {
+    roundsInASecondAt(10_000);
+    assertThat(pace.nanosToGather(now, ROUND)).isGreaterThan(2_000_000);
+    assertThat(pace.nanosToGatherInAHurry(now, 20 * ROUND)).isEqualTo(1_000_000);
+  }
+
   /** The mean of ten seconds of Poisson arrivals. */
   private int roundsInASecondAt(int rate) {
     int rounds = 0;
