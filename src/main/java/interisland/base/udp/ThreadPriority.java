@@ -19,7 +19,13 @@ public enum ThreadPriority {
   LOOKUPS(-10, 300_000),
 
   /** For a thread that tickets and updates wait for. */
-  WRITES(-5, 1_000_000);
+  WRITES(-5, 1_000_000),
+
+  /** What a thread has unless it asks, with Linux's own slice. */
+  ORDINARY(0, 0),
+
+  /** For a thread that should take little but what lookups leave. */
+  SPARE(7, 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
 
@@ -43,16 +49,26 @@ public enum ThreadPriority {
     this.sliceNanos = sliceNanos;
   }
 
-  /** For the calling thread. One that may not have the niceness still gets the slice. */
-  public void claim() {
-    grant(Linux.THIS_THREAD);
+  /**
+   * For the calling thread. One that may not have the niceness still gets the slice.
+   *
+   * @return whether it has the niceness
+   */
+  public boolean claim() {
+    return grant(Linux.THIS_THREAD);
   }
 
   /** Gives this priority to the thread that Linux knows by this number. */
-  void grant(int thread) {
-    if (!set(thread, nice)) {
+  boolean grant(int thread) {
+    boolean granted = set(thread, nice);
+    if (!granted) {
       set(thread, 0);
     }
+    return granted;
+  }
+
+  boolean isOf(OwnThread thread) {
+    return thread.niceness() == nice;
   }
 
   private boolean set(int thread, int niceness) {

@@ -82,6 +82,11 @@ public final class DnsServer implements AutoCloseable {
     return server;
   }
 
+  /** From now on, the process's other threads give way to a rush of lookups. */
+  public void putLookupsFirst() {
+    crew.rush.start();
+  }
+
   /** Call it about once a second. */
   public void poll() {
     try {
@@ -99,6 +104,7 @@ public final class DnsServer implements AutoCloseable {
   public void close() throws IOException {
     udp.large().closeAfter(List.of(largeRequests));
     udp.closeAfter(crew.threads);
+    crew.rush.close();
     xdp.close();
     listener.close();
   }

@@ -1,5 +1,6 @@
 package interisland.serve.dns;
 
+import interisland.base.udp.Rush;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -12,6 +13,7 @@ final class WorkerScaler {
   static final long LINGER_NANOS = 100_000_000;
 
   final List<Thread> threads = new CopyOnWriteArrayList<>();
+  final Rush rush = new Rush(UdpWorker.NAME);
   private volatile long neededUntil;
 
   WorkerScaler(long now) {
@@ -23,6 +25,7 @@ final class WorkerScaler {
     if (queries >= WorkerPace.ENOUGH_QUERIES) {
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);
+      rush.note(now);
     }
   }
 

@@ -1,0 +1,141 @@
+package interisland.base.udp;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Puts lookups first while they come in a rush, by giving each other thread its {@link RushRank}.
+ * At other times all keep their usual priority, so that other programs on the machine cannot starve
+ * them. A process that may not raise a priority lowers none. See journal/lookups-first.md.
+ */
+public final class Rush implements AutoCloseable {
+  private static final long LOOK_MS = 100;
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Threads come and go, so all are listed again after so many looks. */
+  private static final int LOOKS_A_LISTING = 20;
+
+  /** Linux counts time in ticks, which tell little until there are this many. */
+  private static final int TICKS_A_VERDICT = 30;
+
+  private static final class Ranked {
+    final RushRank rank;
+    ThreadPriority priority;
+    long busyMs;
+
+    Ranked(RushRank rank) {
+      this.rank = rank;
+      priority = rank.usual;
+    }
+  }
+
+  private final String workerName;
+  private final Thread thread;
+  private volatile long endsAt = System.nanoTime();
+  private volatile boolean resting;
+  private volatile boolean closed;
+
+  // The thread owns these.
+  private final Map<Integer, Ranked> ranked = new HashMap<>();
+  private List<Integer> workers = List.of();
+  private long userTicks;
+  private long systemTicks;
+  private boolean cold = true;
+
+  /** The names of the threads that answer lookups are this and a number. */
+  public Rush(String workerName) {
+    this.workerName = workerName;
+    thread = Thread.ofPlatform().name("rush").daemon().unstarted(this::run);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** A worker has found many queries waiting. Any thread may call. */
+  public void note(long now) {
+    endsAt = now + LINGER_NANOS;
+    if (resting) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private boolean isOn() {
+    return !closed && System.nanoTime() - endsAt < 0;
+  }
+
+  private void run() {
+    boolean mayRank = ThreadPriority.LOOKUPS.claim();
+    while (!closed) {
+      for (int looks = 0; isOn(); looks++) {
+        if (looks % LOOKS_A_LISTING == 0) {
+          list(mayRank);
+        }
+        judgeWorkers();
+        ranked.entrySet().removeIf(each -> !rank(each.getKey(), each.getValue()));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_MS));
+      }
+      ranked.forEach((id, each) -> each.rank.usual.grant(id));
+      ranked.clear();
+      resting = true;
+      if (!isOn() && !closed) {
+        LockSupport.park();
+      }
+      resting = false;
+    }
+  }
+
+  private void list(boolean mayRank) {
+    List<OwnThread> threads = OwnThread.all();
+    CollectorThreads.hasten(threads);
+    workers =
+        threads.stream()
+            .filter(each -> each.name().matches(workerName + "\\d+"))
+            .map(OwnThread::id)
+            .toList();
+    for (OwnThread each : mayRank ? threads : List.<OwnThread>of()) {
+      RushRank.of(each).ifPresent(rank -> ranked.putIfAbsent(each.id(), new Ranked(rank)));
+    }
+  }
+
+  /** Optimised workers spend most of their time in the kernel. */
+  private void judgeWorkers() {
+    long user = -userTicks;
+    long system = -systemTicks;
+    for (int id : workers) {
+      Optional<OwnThread> worker = OwnThread.read(id);
+      user += worker.map(OwnThread::userTicks).orElse(0L);
+      system += worker.map(OwnThread::systemTicks).orElse(0L);
+    }
+    if (user + system >= TICKS_A_VERDICT) {
+      cold = user > system;
+      userTicks += user;
+      systemTicks += system;
+    }
+  }
+
+  /** Returns false if the thread has ended. */
+  private boolean rank(int id, Ranked each) {
+    Optional<OwnThread> seen = OwnThread.read(id);
+    if (seen.isPresent()) {
+      each.busyMs = seen.get().runnable() ? each.busyMs + LOOK_MS : 0;
+      ThreadPriority wanted = each.rank.priority(each.busyMs, cold);
+      if (wanted != each.priority) {
+        each.priority = wanted;
+        wanted.grant(id);
+      }
+    }
+    return seen.isPresent();
+  }
+
+  /** Every thread soon has its usual priority again. */
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+  }
+}
