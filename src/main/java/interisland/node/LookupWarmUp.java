@@ -65,7 +65,8 @@ final class LookupWarmUp {
     Zones zones = zones(names);
     SplittableRandom random = new SplittableRandom(0);
     DatagramBatch batch = new DatagramBatch(BATCH, MAX_BYTES);
-    UdpSocket socket = UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), false);
+    UdpSocket socket =
+        UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), false);
     try {
       for (int i = 0; i < BATCHES; i++) {
         for (int sent = 0; sent < BATCH; sent++) {

@@ -2,12 +2,9 @@ package interisland.base.udp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AffinityTest {
@@ -39,12 +36,6 @@ class AffinityTest {
   }
 
   private static List<Integer> allowed() throws Exception {
-    String spans =
-        Files.readString(Path.of("/proc/thread-self/status"))
-            .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
-    return Stream.of(spans.split(","))
-        .map(span -> Stream.of(span.split("-")).map(Integer::valueOf).toList())
-        .flatMap(ends -> IntStream.rangeClosed(ends.getFirst(), ends.getLast()).boxed())
-        .toList();
+    return ThreadStatus.allowed(Path.of("/proc/thread-self"));
   }
 }
