@@ -37,6 +37,21 @@ class WorkerPaceTest {
     assertThat((now - began) / 1000).isLessThan(mostMeanNanos);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 200000", "16, 100000", "10, 250000"})
+  void soDoClientsBehindACardThatDeliversInBursts(int burst, long apartNanos) {
+    int rounds = 0;
+    long delivered = 0;
+    for (; now < 10 * SECOND; rounds++) {
+      now = Math.max((delivered + 1) * apartNanos, now + pace.nanosToGather(now, ROUND));
+      now += random.nextLong(apartNanos);
+      long bursts = now / apartNanos - delivered;
+      delivered += bursts;
+      pace.took((int) bursts * burst, false, now % apartNanos, now);
+    }
+    assertThat(rounds / 10).isLessThan(1100);
+  }
+
   @Test
   void aBacklogIsTakenAtOnceEvenWhileARoundIsUnderWay() {
     roundsInASecondAt(10_000);
