@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -13,14 +14,19 @@ import java.util.concurrent.locks.LockSupport;
  * them. A process that may not raise a priority lowers none. See journal/lookups-first.md.
  */
 public final class Rush implements AutoCloseable {
-  private static final long LOOK_MS = 100;
+  private static final long LOOK_MS = 200;
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Threads come and go, so all are listed again after so many looks. */
-  private static final int LOOKS_A_LISTING = 20;
+  private static final int LOOKS_A_LISTING = 15;
 
   /** Linux counts time in ticks, which tell little until there are this many. */
   private static final int TICKS_A_VERDICT = 30;
+
+  private static final long TICK_NANOS = 10_000_000;
+
+  /** Optimised code takes a third of this for a lookup. */
+  private static final long SLOW_LOOKUP_NANOS = 3500;
 
   private static final class Ranked {
     final RushRank rank;
@@ -35,6 +41,7 @@ public final class Rush implements AutoCloseable {
 
   private final String workerName;
   private final Thread thread;
+  private final LongAdder lookups = new LongAdder();
   private volatile long endsAt = System.nanoTime();
   private volatile boolean resting;
   private volatile boolean closed;
@@ -54,6 +61,11 @@ public final class Rush implements AutoCloseable {
 
   public void start() {
     thread.start();
+  }
+
+  /** A worker has taken so many queries. Any thread may call. */
+  public void count(int queries) {
+    lookups.add(queries);
   }
 
   /** A worker has found many queries waiting. Any thread may call. */
@@ -102,7 +114,10 @@ public final class Rush implements AutoCloseable {
     }
   }
 
-  /** Optimised workers spend most of their time in the kernel. */
+  /**
+   * Slow code takes long over a lookup, and longer than the kernel does. The first alone is true of
+   * any slow machine, and the second of AF_XDP.
+   */
   private void judgeWorkers() {
     long user = -userTicks;
     long system = -systemTicks;
@@ -112,7 +127,7 @@ public final class Rush implements AutoCloseable {
       system += worker.map(OwnThread::systemTicks).orElse(0L);
     }
     if (user + system >= TICKS_A_VERDICT) {
-      cold = user > system;
+      cold = user * TICK_NANOS > SLOW_LOOKUP_NANOS * lookups.sumThenReset() && user > system;
       userTicks += user;
       systemTicks += system;
     }

@@ -16,7 +16,7 @@ enum RushRank {
   SENDERS(ORDINARY, LOOKUPS, 0, "peer-out"),
 
   /** The drain and updates can wait for a moment. */
-  STATE(WRITES, ORDINARY, 500, "state", "link", "exchange"),
+  STATE(WRITES, ORDINARY, 800, "state", "link", "exchange"),
 
   /** These can wait for much longer. */
   UPKEEP(ORDINARY, SPARE, 10_000, "checkpoint", "background", "rocksdb", "warm-up"),

@@ -22,6 +22,7 @@ final class WorkerScaler {
 
   /** Hears of each batch that a worker takes. */
   void took(int queries, long now) {
+    rush.count(queries);
     if (queries >= WorkerPace.ENOUGH_QUERIES) {
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);

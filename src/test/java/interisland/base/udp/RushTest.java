@@ -23,6 +23,7 @@ class RushTest {
   private volatile boolean rushing = true;
   private volatile boolean working;
   private volatile boolean ended;
+  private int lookupsEachLook;
 
   @BeforeEach
   void start() throws Exception {
@@ -82,6 +83,15 @@ class RushTest {
   }
 
   @Test
+  void butNotIfTheyAnswerAsQuicklyAsOptimisedCodeWould() throws Exception {
+    int compiler = thread("C2 CompilerThread", ThreadPriority.ORDINARY, false);
+    working = true;
+    thread("worker-1", ThreadPriority.ORDINARY, true);
+    lookupsEachLook = 1_000_000;
+    awaitNiceness(compiler, 7);
+  }
+
+  @Test
   void upkeepThatGetsNoRestIsNotStarvedForGood() {
     assertThat(RushRank.UPKEEP.priority(9900, true)).isEqualTo(ThreadPriority.SPARE);
     assertThat(RushRank.UPKEEP.priority(10_000, false)).isEqualTo(ThreadPriority.ORDINARY);
@@ -102,6 +112,7 @@ class RushTest {
   private void awaitNiceness(int thread, int wanted) throws InterruptedException {
     while (niceness(thread) != wanted) {
       if (rushing) {
+        rush.count(lookupsEachLook);
         rush.note(System.nanoTime());
       }
       Thread.sleep(10);
