@@ -12,6 +12,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [batching-lookups](batching-lookups.md) | one rule for gathering lookups, one socket, and taking the tuning out |
 | [near-the-limit](near-the-limit.md) | what fails first near the highest rate, and the tuning that showed no gain |
 | [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
+| [lookups-first](lookups-first.md) | who gets the processors when they are full |
+| [cold-start](cold-start.md) | the first second of a gateway that starts under load |
+| [two-silent-gateways](two-silent-gateways.md) | which peers a round asks, and how long queries gather |
 | [warming-up](warming-up.md) | compiling the drain before a blackout ends |
 | [moving-whole-zones](moving-whole-zones.md) | how often a large zone is built and written, one stored upload, large sets, and listing held names |
 | [whole-zones](whole-zones.md) | the time to load, copy, transfer and restore whole zones, beside Knot |

@@ -1,0 +1,21 @@
+# A cold start
+
+## The problem
+
+10 to 15% of lookups were late in the first 10 s after all gateways had started. We had put that down to seconds of slow code.
+
+A rig restarted three gateways at full size, each on one core, and began 20,000 lookups a second and a drain at their first answer. It counted by tenths of a second.
+**All the lateness lay in the first second, of which every lookup was late.** With no drain and no misses it was the first half. A worker links its native calls and interprets its first batches, clients ask again after 20 ms, and the load is then several times what was offered.
+
+## Options
+
+| option | verdict |
+|---|---|
+| profiles in the start-up cache | [Tried](jvm.md#the-start-up-cache) [three](batching-lookups.md#taking-the-tuning-out-499bdbf) times before, and not again. They cannot be limited to lookups, so they set all that the rehearsal ran compiling. |
+| drop old queries sooner while cold | Not built. It would shorten the storm but not prevent it, and would lose a real burst on a slow machine. |
+| look up real names through the gateway's own port | It can begin only once the gateway answers, which is too late. It would also count as use, and show in the metrics. |
+| hold the first answer back until a warm-up has ended | Not needed. It would only move the wait. |
+| **3,200 made-up lookups on another thread, from the start of the process** | Chosen. |
+
+`LookupWarmUp` sends them through a socket on loopback, and answers from a zone of 40 names. That is enough for the quick compiler, and far below the optimising one's thresholds, so the made-up zone hardly shapes the final code.
+It takes 0.2 s of CPU, and ends while the gateway still opens its store and waits for a leader. A small site skips it.
