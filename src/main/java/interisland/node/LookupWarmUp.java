@@ -92,7 +92,7 @@ final class LookupWarmUp {
       names.add(record.owner());
     }
     Zone zone = builder.finish();
-    ZoneInfo info = new ZoneInfo("warm-up", 1000, 0, false);
+    ZoneInfo info = new ZoneInfo("warm-up", 1000, 0);
     ZoneTables tables = new ZoneTables();
     tables.setClaims(List.of(new Claim(APEX, info.origin(), true)));
     tables.install(zone, info, zone.head());
