@@ -32,6 +32,7 @@ final class Mailing implements Story {
   private final Site home;
   private final Name apex;
   private final Map<Site, Set<Name>> everHeld = new HashMap<>();
+  private boolean judged;
 
   Mailing(SideZones zones, Requests requests, boolean rationed) {
     this.zones = zones;
@@ -64,7 +65,8 @@ final class Mailing implements Story {
       return Optional.of(home.name() + " lacks " + apex);
     }
     Optional<String> owed = zones.owedEverywhere(home, apex, name("corp"));
-    if (owed.isEmpty() && !rationed && !zones.hasRestored()) {
+    if (owed.isEmpty() && !judged && !rationed && !zones.hasRestored()) {
+      judged = true; // names that no host reads may expire later
       for (Site site : zones.world.sites()) {
         for (String label : JOB) {
           zones.referee.require(
