@@ -921,7 +921,8 @@ paths:
         - {name: address, in: query, required: true, schema: {type: string}, description: "An IP address and port."}
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: min_ttl_s, in: query, schema: {type: integer}, description: "The floor under TTLs; 300 by default."}
-        - {name: max_names, in: query, schema: {type: integer}, description: "100000 by default."}
+        - {name: max_names, in: query, schema: {type: integer}, description: "By default it suits the gateway's memory."}
+        - {name: queries_at_once, in: query, schema: {type: integer}, description: "32 by default."}
         - {name: types, in: query, schema: {type: string}, description: "The types to fetch, with commas between."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
@@ -1526,6 +1527,7 @@ components:
         names: {type: integer}
         failing: {type: integer}
         max_names: {type: integer}
+        queries_at_once: {type: integer}
         min_ttl_s: {type: integer}
         stale_after_s: {type: integer}
         trouble: {type: [string, "null"]}

@@ -6,13 +6,13 @@ import java.security.SecureRandom;
  * SipHash-1-3 under a key that never leaves this process, so nobody can choose names that collide.
  * Nothing that a table returns or saves depends on the key.
  */
-final class SecretHash {
+public final class SecretHash {
   private static final long[] KEY = new SecureRandom().longs(2).toArray();
   private static final int FINAL_ROUNDS = 3;
 
   private SecretHash() {}
 
-  static long of(byte[] bytes, int from, int length) {
+  public static long of(byte[] bytes, int from, int length) {
     long a = KEY[0] ^ 0x736f6d6570736575L;
     long b = KEY[1] ^ 0x646f72616e646f6dL;
     long c = KEY[0] ^ 0x6c7967656e657261L;

@@ -30,32 +30,32 @@ final class EchoWatch {
   private record Failures(int count, long since) {}
 
   private final StateContext replica;
+
+  /** How long a cache may keep a gateway's answer. */
   private final long ttlMs;
+
   private final QueryWindow window;
   private final BiFunction<Name, QueryWindow, CompletableFuture<Inquiry.Part>> askForAlias;
   private final BiConsumer<Name, Boolean> found;
   private final Set<Name> asking = new HashSet<>();
   private final Map<Name, Failures> failing = new HashMap<>();
 
-  /**
-   * @param ttlMs how long a cache may keep a gateway's answer
-   * @param found hears whether a name is echoed, whenever its probes show that
-   */
+  /** {@code found} hears whether a name is echoed, whenever its probes show that. */
   EchoWatch(
       StateContext replica,
-      long ttlMs,
+      WayOut way,
       BiFunction<Name, QueryWindow, CompletableFuture<Inquiry.Part>> askForAlias,
       BiConsumer<Name, Boolean> found) {
     this.replica = replica;
-    this.ttlMs = ttlMs;
-    window = new QueryWindow(replica.loop(), QUERIES_AT_ONCE);
+    ttlMs = 1000L * way.minTtlS();
+    window = new QueryWindow(replica.loop(), way.scaled(QUERIES_AT_ONCE));
     this.askForAlias = askForAlias;
     this.found = found;
   }
 
   /** Follows a look that has worked. */
   void probe(Name name, boolean isAlias) {
-    if (asking.add(name)) {
+    if (asking.size() < QueryWindow.MOST_ASIDE && asking.add(name)) {
       var _ =
           askForAlias
               .apply(isAlias ? Delegations.echoProbe(name) : name, window)

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.resolver.LookQueues.Queue;
 import interisland.external.resolver.OutsideZone.Entry;
+import interisland.external.resolver.Streaks.Streak;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Failover;
@@ -37,6 +38,9 @@ final class Fetcher {
   /** After this many failures in a row, a new name is taken without the types that keep failing. */
   private static final int PATIENCE = 3;
 
+  /** A few milliseconds of work, which comes to a million names in half a minute. */
+  private static final int NAMES_A_TICK = 2000;
+
   private static final int FAILURES_AN_ALARM = 5;
 
   /**
@@ -57,14 +61,6 @@ final class Fetcher {
    */
   private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until) {}
 
-  /**
-   * The failures of a new name.
-   *
-   * @param since in elapsed time, as giving a name up cannot be undone
-   * @param successes the count of successes when its last look began
-   */
-  private record Streak(long since, long successes) {}
-
   private final LookQueues queues;
   private final LackingTypes lacking;
   private final EchoWatch echoes;
@@ -80,10 +76,11 @@ final class Fetcher {
   private final DnsClient client;
   private final LeaderTask reporting;
 
-  /** When each held name was last confirmed, apart from what has a time of its own. */
-  private final NameTimes confirmations = new NameTimes();
+  private final Notes notes = new Notes();
+  private final Streaks streaks = new Streaks();
 
-  private final Map<Name, Streak> streaks = new HashMap<>();
+  /** The first of the stored names that this leader has yet to take over, or null for none. */
+  private byte @Nullable [] unread;
 
   private final Map<Name, Replies> partlyAnswered = new HashMap<>();
 
@@ -119,8 +116,8 @@ final class Fetcher {
     way = outside.way(zone.apex);
     trouble = outside.trouble(zone.apex);
     failover = new Failover(client.clock());
-    pace = new RefreshPace(way.minTtlS(), bound());
-    queues = new LookQueues(replica, this::look, this::queueAfter);
+    pace = new RefreshPace(notes, way.minTtlS(), bound());
+    queues = new LookQueues(replica, way, notes, this::look, this::queueAfter);
     lacking =
         new LackingTypes(
             replica.loop(),
@@ -129,43 +126,57 @@ final class Fetcher {
     echoes =
         new EchoWatch(
             replica,
-            1000L * way.minTtlS(),
+            way,
             (name, window) -> inquiry(name, window).ask(Type.CNAME),
             this::markEchoed);
     reporting = new LeaderTask(replica, this::nextReport);
-    long now = replica.clock().now();
-    Zone held = zone.zone();
-    for (Name name : zone.names()) {
-      Verdict verdict = held.verdict(name);
-      if (verdict == null) {
-        queues.add(name, Queue.NEW, Turn.LAST.level());
-      } else {
-        pace.inherit(name, zone.usedUntil(name), now);
-        queues.add(
-            name,
-            requireNonNull(zone.entry(name)).isSound() ? soundQueue(name) : Queue.FAILING,
-            now);
-        if (!Renewal.unchanged(name, verdict).isWhollyApart()) {
-          confirmations.put(name, held.info().confirmedAt());
-        }
-      }
-    }
+    unread = zone.entries.start();
   }
 
   void run() {
+    if (unread != null) {
+      unread = zone.entries.read(unread, NAMES_A_TICK, this::takeOver);
+    }
     mendDates();
     queues.run();
     reporting.lead();
   }
 
+  /** Takes a stored name over from an earlier leader, unless that is done. */
+  private void takeOver(Name name, @Nullable Entry entry) {
+    if (unread == null || entry == null || notes.knows(name)) {
+      return;
+    }
+    long now = replica.clock().now();
+    Zone held = zone.zone();
+    Verdict verdict = held.verdict(name);
+    if (verdict != null || entry.isUnused()) {
+      pace.inherit(name, entry.usedUntil(), now);
+    }
+    if (verdict == null) {
+      queues.add(name, Queue.NEW, Turn.LAST.level());
+      return;
+    }
+    queues.add(name, entry.isSound() ? soundQueue(name) : Queue.FAILING, now);
+    if (!Renewal.unchanged(name, verdict).isWhollyApart()) {
+      notes.confirm(name, held.info().confirmedAt());
+    }
+  }
+
   void want(Name name, Turn turn) {
+    Entry entry = requireNonNull(zone.entry(name));
+    if (entry.isUnused()) {
+      pace.inherit(name, entry.usedUntil(), replica.clock().now());
+    }
     // Such early times are all due, and only set the order.
     queues.add(name, Queue.NEW, Agenda.AT_ONCE + turn.level());
   }
 
   /** A name that had been idle is looked at as soon as its TTL has run out. */
   void used(Name name) {
-    if (zone.entry(name) != null) {
+    Entry entry = zone.entry(name);
+    if (entry != null) {
+      takeOver(name, entry);
       long now = replica.clock().now();
       boolean wasIdle = pace.isIdle(name, now);
       pace.used(name, now);
@@ -200,6 +211,7 @@ final class Fetcher {
   private CompletableFuture<Boolean> renew(Name name, boolean moved) {
     long now = replica.clock().now();
     Entry entry = zone.entry(name);
+    takeOver(name, entry);
     if (entry == null || (!moved && (!entry.isSound() || pace.expiresAt(name, now) > now))) {
       return CompletableFuture.completedFuture(true);
     }
@@ -227,7 +239,7 @@ final class Fetcher {
     lacking.forget(name);
     echoes.forget(name);
     awaited.remove(name);
-    confirmations.remove(name);
+    notes.forgetConfirmation(name);
     streaks.remove(name);
   }
 
@@ -244,9 +256,9 @@ final class Fetcher {
    */
   private void mendDates() {
     long now = replica.clock().now();
-    for (Name name : confirmations.after(now + AgreedTime.TOLERANCE_MS)) {
-      long stated = requireNonNull(confirmations.get(name));
-      confirmations.put(name, zone.zone().info().withConfirmedAt(stated).credibleAt(now));
+    for (Name name : notes.confirmedAfter(now + AgreedTime.TOLERANCE_MS, NAMES_A_TICK)) {
+      long stated = requireNonNull(notes.confirmedAt(name));
+      notes.confirm(name, zone.zone().info().withConfirmedAt(stated).credibleAt(now));
       schedule(name, now);
     }
   }
@@ -258,7 +270,10 @@ final class Fetcher {
     if ((trouble == null) != (outside.trouble(zone.apex) == null)) {
       return led(new OutsideCommand.Health(zone.apex, trouble));
     }
-    long oldest = confirmations.earliest(replica.clock().now());
+    if (unread != null) {
+      return null; // an unread name may be older
+    }
+    long oldest = notes.earliestConfirmation(replica.clock().now());
     long stepMs = Math.clamp(bound() / 16, 100, 60_000);
     long stated = zone.zone().info().confirmedAt();
     long outage = replica.unmeasuredOutage();
@@ -506,13 +521,13 @@ final class Fetcher {
       }
       Verdict first = withWait(finding.verdict());
       if (!finding.stale()) {
-        confirmations.put(name, beganAt);
+        notes.confirm(name, beganAt);
         Agenda.Next next = succeed(finding);
         return first.lists(Verdict.ADDRESS_AWAITED)
             ? commit(new OutsideCommand.ResolvedInPart(zone.apex, name, first), retry())
             : commit(new OutsideCommand.Resolved(zone.apex, name, first), next);
       }
-      confirmations.remove(name);
+      notes.forgetConfirmation(name);
       Verdict old = Renewal.unchanged(name, first).outdated(beganAt, bound()).verdict();
       return commit(new OutsideCommand.ResolvedInPart(zone.apex, name, old), retry());
     }
@@ -580,16 +595,16 @@ final class Fetcher {
      * must end.
      */
     private CompletableFuture<Agenda.Next> failNew() {
-      confirmations.remove(name);
+      notes.forgetConfirmation(name);
       long now = replica.clock().elapsed();
       Streak before = streaks.get(name);
-      long since = before == null ? failingSince(now) : before.since;
+      long since = before == null ? failingSince(now) : before.since();
       streaks.put(name, new Streak(since, successesAtStart));
       if (entry.failingSince() == 0) {
         return commit(new OutsideCommand.Failed(zone.apex, name), retry());
       }
       // A success that came during this look may only mean that the resolver has just returned.
-      boolean othersWork = before != null && successesAtStart > before.successes;
+      boolean othersWork = before != null && successesAtStart > before.successes();
       if (now - since > (othersWork ? patienceMs() : GIVE_UP_MS)) {
         streaks.remove(name);
         return commit(
@@ -626,12 +641,12 @@ final class Fetcher {
           (_, failure) -> {
             confirmed = failure == null && renewal.confirmsAddress();
             if (failure == null && renewal.isWhollyApart()) {
-              confirmations.remove(name);
+              notes.forgetConfirmation(name);
             } else if (failure == null
                 && !closed
                 && !renewal.agesTheZone()
                 && zone.entry(name) != null) {
-              confirmations.put(name, beganAt);
+              notes.confirm(name, beganAt);
             }
             return failure == null ? next : retry();
           },
@@ -643,7 +658,7 @@ final class Fetcher {
      * broken the zone ages instead, which costs the links nothing.
      */
     private Renewal setApartIfAlone(Renewal renewal) {
-      Long confirmedAt = confirmations.get(name);
+      Long confirmedAt = notes.confirmedAt(name);
       long now = replica.clock().now();
       return confirmedAt != null
               && now - confirmedAt > bound() / 2

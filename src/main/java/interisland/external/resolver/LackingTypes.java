@@ -43,7 +43,7 @@ final class LackingTypes {
     Set<Integer> working = replied.remove(name);
     if (working != null) {
       left.removeAll(working);
-    } else if (!left.isEmpty() && trying.add(name)) {
+    } else if (!left.isEmpty() && trying.size() < QueryWindow.MOST_ASIDE && trying.add(name)) {
       tryNext(name, left.iterator(), new HashSet<>());
     }
     return left;

@@ -47,21 +47,27 @@ final class LookQueues {
   private final Map<Name, Move> moves = new LinkedHashMap<>();
 
   /** The sorter says where a name belongs after a look. */
-  LookQueues(StateContext replica, Job job, BiFunction<Name, Agenda.Next, Queue> sorter) {
+  LookQueues(
+      StateContext replica,
+      WayOut way,
+      Notes notes,
+      Job job,
+      BiFunction<Name, Agenda.Next, Queue> sorter) {
     this.replica = replica;
     this.sorter = sorter;
-    // Together they stay under the 150 queries that dnsmasq takes at once.
-    windows.put(Queue.NEW, new QueryWindow(replica.loop(), 80));
+    // By default they together stay under the 150 queries that dnsmasq takes at once.
+    windows.put(Queue.NEW, new QueryWindow(replica.loop(), way.scaled(80)));
     windows.put(Queue.TARGET, window(Queue.NEW));
-    windows.put(Queue.USED, new QueryWindow(replica.loop(), 32));
+    windows.put(Queue.USED, new QueryWindow(replica.loop(), way.scaled(32)));
     windows.put(Queue.IDLE, window(Queue.USED));
-    windows.put(Queue.FAILING, new QueryWindow(replica.loop(), 16));
+    windows.put(Queue.FAILING, new QueryWindow(replica.loop(), way.scaled(16)));
     for (Queue queue : Queue.values()) {
       agendas.put(
           queue,
           new Agenda(
               replica,
-              queue.namesAtOnce,
+              way.scaled(queue.namesAtOnce),
+              notes.newTimetable(),
               (name, failures) ->
                   job.look(name, failures, window(queue))
                       .thenApplyAsync(next -> place(name, queue, next), replica.loop())));

@@ -114,24 +114,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
                     asSet(zone),
                     zone.serial(),
                     zone.size(),
-                    zone.failingCount(),
+                    zone.entries.failing(),
                     troubles.get(apex))));
     return standings;
-  }
-
-  /** Up to so many names that a resolver is still to bring, and whether each has failed so far. */
-  public Map<Name, Boolean> awaited(Name under, long limit) {
-    Map<Name, Boolean> found = new TreeMap<>();
-    for (OutsideZone zone : zones.values()) {
-      Zone held = zone.zone();
-      zone.names().stream()
-          .filter(name -> held.verdict(name) == null)
-          .limit(Math.max(0, zone.size() - held.size()))
-          .filter(name -> name.isWithin(under) && isComing(zone.apex, name))
-          .limit(limit - found.size())
-          .forEach(name -> found.put(name, !isSound(name)));
-    }
-    return found;
   }
 
   /** Moves each serial past any that the island may have shown and forgotten. */
@@ -238,10 +223,13 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     // Heavy names give way to each other too, so that a site behind one resolver gets new names.
     if (zone.size() >= way(apex).maxNames()
         && !(turn != null
-            && (zone.heaviestWeight() > weight || zone.heaviestWeight() == Turn.HEAVIEST))) {
+            && (zone.entries.heaviestWeight() > weight
+                || zone.entries.heaviestWeight() == Turn.HEAVIEST))) {
       return false;
     }
-    zone.note(name, new Entry(0, false, rank, null, replica.time(), null));
+    // A name that comes by an order, or along with another, is idle until a host reads it.
+    boolean used = turn != null && !turn.isOrdered();
+    zone.note(name, new Entry(0, false, rank, null, used ? replica.time() : 0, null));
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
@@ -273,13 +261,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
 
   private void trim(Name apex) {
     OutsideZone zone = zones.get(apex);
-    for (int i = 0;
-        i < TRIM_AT_ONCE
-            && zone != null
-            && !zone.isAtCeiling()
-            && zone.size() > way(apex).maxNames();
-        i++) {
-      unused(apex, zone.heaviest());
+    int excess = zone == null ? 0 : zone.size() - way(apex).maxNames();
+    if (zone != null && excess > 0) {
+      zone.entries.heaviest(Math.min(excess, TRIM_AT_ONCE)).forEach(name -> unused(apex, name));
     }
   }
 
@@ -532,7 +516,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     if (zone == null) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " has no resolver here");
     }
-    zone.erase();
+    zone.entries.erase();
     ways.put(apex, null);
     troubles.put(apex, null);
     Zone last = zone.zone();
@@ -543,7 +527,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   }
 
   private OutsideZone load(Name apex) {
-    OutsideZone zone = new OutsideZone(replica, partials, apex, keyspace().key(3).raw(apex.wire()));
+    OutsideZone zone = new OutsideZone(replica, partials, apex);
     zones.put(apex, zone);
     return zone;
   }

@@ -9,7 +9,6 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
-import interisland.external.xfr.MirroredTable;
 import interisland.origin.serial.SerialLimits;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.wire.Turn;
@@ -18,14 +17,10 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.lookup.Delegations;
-import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -45,7 +40,8 @@ final class OutsideZone {
    *
    * @param failingSince the mission time of the first of its present failures, or 0
    * @param failingSinceElapsed the same moment in elapsed time, if that is known
-   * @param usedAt the mission time of its last use on any island, if that is known
+   * @param usedAt the mission time of its last use on any island, if that is known; 0 if it has had
+   *     none
    * @param echoed true if the resolver gets the name from a gateway, and otherwise null
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -79,6 +75,16 @@ final class OutsideZone {
       return new Entry(failingSince, abandoned, rank, failingSinceElapsed, at, echoed);
     }
 
+    /** A time after which the name is not known to have been used, or null if none was stored. */
+    @Nullable Long usedUntil() {
+      return usedAt == null ? null : usedAt + USE_STEP_MS;
+    }
+
+    /** Whether no host has read the name or asked for it. */
+    boolean isUnused() {
+      return usedAt != null && usedAt == 0;
+    }
+
     boolean hasEcho() {
       return echoed != null;
     }
@@ -97,32 +103,16 @@ final class OutsideZone {
    */
   record Rank(int weight, long position) {}
 
-  private record Ranked(Rank rank, Name name) {}
-
-  private record Failing(long since, Name name) {}
-
   final Name apex;
+  final Entries entries;
   private final StateContext replica;
   private final Partials partials;
-  private final byte[] prefix;
-  private final MirroredTable<Name, Entry> entries;
-  private final NavigableSet<Failing> failing =
-      new TreeSet<>(Comparator.comparingLong(Failing::since).thenComparing(Failing::name));
 
-  private final NavigableSet<Ranked> ranking =
-      new TreeSet<>(
-          Comparator.comparingInt((Ranked each) -> -each.rank.weight)
-              .thenComparingLong(each -> each.rank.position)
-              .thenComparing(Ranked::name));
-
-  OutsideZone(StateContext replica, Partials partials, Name apex, ByteWriter key) {
+  OutsideZone(StateContext replica, Partials partials, Name apex) {
     this.replica = replica;
     this.partials = partials;
     this.apex = apex;
-    prefix = key.toBytes();
-    entries = new MirroredTable<>(replica.store(), key, Name.class, Entry.class);
-    entries.reload();
-    entries.all().forEach(this::index);
+    entries = new Entries(replica.store(), apex, name -> zone().verdict(name) != null);
   }
 
   /** Starts an empty zone. */
@@ -154,7 +144,7 @@ final class OutsideZone {
     confirm(step.correct(zone().info().confirmedAt()));
     Zone before = zone();
     SortedMap<Name, Verdict> corrected = new TreeMap<>();
-    for (Name name : names()) {
+    for (Name name : before.names()) {
       Verdict held = before.verdict(name);
       Renewal kept = held == null ? null : Renewal.unchanged(name, held);
       if (kept != null && !kept.times().isEmpty()) {
@@ -175,12 +165,6 @@ final class OutsideZone {
         && (entry.usedAt == null || Math.abs(replica.time() - entry.usedAt) >= USE_STEP_MS)) {
       entries.put(name, entry.used(replica.time()));
     }
-  }
-
-  /** A time after which the name is not known to have been used, or null if none was stored. */
-  @Nullable Long usedUntil(Name name) {
-    Entry entry = entries.get(name);
-    return entry == null || entry.usedAt == null ? null : entry.usedAt + USE_STEP_MS;
   }
 
   void configure(WayOut way) {
@@ -210,29 +194,8 @@ final class OutsideZone {
     return !new SerialLimits(replica).allowsNext(apex, serial());
   }
 
-  void erase() {
-    replica.store().deletePrefix(prefix);
-  }
-
   int size() {
-    return ranking.size();
-  }
-
-  /** The name that gives way first, in a zone that has one. */
-  Name heaviest() {
-    return ranking.first().name;
-  }
-
-  int heaviestWeight() {
-    return ranking.first().rank.weight;
-  }
-
-  int failingCount() {
-    return failing.size();
-  }
-
-  Set<Name> names() {
-    return entries.all().keySet();
+    return entries.size();
   }
 
   @Nullable Entry entry(Name name) {
@@ -249,31 +212,20 @@ final class OutsideZone {
 
   /** Sets a name's row, or with null removes it. */
   void note(Name name, @Nullable Entry entry) {
-    Entry old = entries.put(name, entry);
-    if (old != null) {
-      ranking.remove(new Ranked(old.rank(), name));
-      failing.remove(new Failing(old.failingSince, name));
-    }
-    if (entry != null) {
-      index(name, entry);
-    }
+    entries.put(name, entry);
   }
 
   /** Holds a verdict, or with null drops it, as one new serial. */
   void hold(Name name, @Nullable Verdict verdict) {
-    if (!Objects.equals(zone().verdict(name), verdict)) {
+    Verdict old = zone().verdict(name);
+    if (!Objects.equals(old, verdict)) {
       replica.zones().hold(apex, name, verdict);
+      if (old == null || verdict == null) {
+        entries.heldChanged(name, verdict != null);
+      }
       advance(Serials.with(requireNonNull(zone().soa()), serial() + 1), zone().head().epoch());
     }
     partials.changed(apex, List.of(name));
-  }
-
-  private void index(Name name, Entry entry) {
-    ranking.add(new Ranked(entry.rank(), name));
-    Verdict verdict = entry.failingSince == 0 ? null : zone().verdict(name);
-    if (verdict != null) {
-      failing.add(new Failing(entry.failingSince, name));
-    }
   }
 
   private void advance(Rr soa, long epoch) {

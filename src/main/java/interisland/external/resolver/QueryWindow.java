@@ -8,6 +8,9 @@ import java.util.function.Supplier;
 
 /** Keeps at most so many queries under way, and starts the others in order. One loop owns it. */
 final class QueryWindow {
+  /** How many names may wait for queries that no look awaits. The others try at their next look. */
+  static final int MOST_ASIDE = 10_000;
+
   final Executor loop;
   private final Queue<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
   private int free;

@@ -1,9 +1,8 @@
 package interisland.external.resolver;
 
 import interisland.dns.Name;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.OptionalLong;
+import interisland.external.resolver.Notes.Use;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +17,12 @@ final class RefreshPace {
    */
   private static final long IDLE_AFTER_MS = 2 * UseReports.PERIOD_MS;
 
-  private static final class Use {
-    long usedAt;
-
-    /** Whether the time of use is only a guess. */
-    boolean presumed;
-
-    /** When the TTL ran out or will. It is empty until this leader has looked. */
-    OptionalLong expiresAt = OptionalLong.empty();
-
-    Use(long usedAt) {
-      this.usedAt = usedAt;
-    }
-  }
-
-  private final Map<Name, Use> uses = new HashMap<>();
+  private final Notes notes;
   private final long leastMs;
   private final long mostMs;
 
-  RefreshPace(int minTtlS, long boundMs) {
+  RefreshPace(Notes notes, int minTtlS, long boundMs) {
+    this.notes = notes;
     leastMs = 1000L * minTtlS;
     mostMs = Math.max(leastMs, boundMs / 4);
   }
@@ -46,37 +32,34 @@ final class RefreshPace {
    * and the rank of an idle one.
    */
   void inherit(Name name, @Nullable Long usedAt, long now) {
-    Use use = new Use(usedAt == null ? now : Math.min(usedAt, now));
-    use.presumed = usedAt == null;
-    uses.put(name, use);
+    notes.setUse(name, new Use(usedAt == null ? now : Math.min(usedAt, now), usedAt == null, 0));
   }
 
   /** The pause after a look that began at {@code lookedAt}. A new name counts as just used. */
   long pauseMs(Name name, long ttlS, long lookedAt) {
-    Use use = uses.computeIfAbsent(name, _ -> new Use(lookedAt));
+    Use use = Objects.requireNonNullElse(notes.use(name), new Use(lookedAt, false, 0));
     long byTtl = Math.clamp(1000 * ttlS, leastMs, mostMs);
-    use.expiresAt = OptionalLong.of(lookedAt + byTtl);
-    return Math.clamp((lookedAt - use.usedAt - IDLE_AFTER_MS) / 4, byTtl, mostMs);
+    notes.setUse(name, new Use(use.usedAt(), use.presumed(), lookedAt + byTtl));
+    return Math.clamp((lookedAt - use.usedAt() - IDLE_AFTER_MS) / 4, byTtl, mostMs);
   }
 
   void used(Name name, long now) {
-    Use use = uses.computeIfAbsent(name, _ -> new Use(now));
-    use.usedAt = now;
-    use.presumed = false;
+    Use use = notes.use(name);
+    notes.setUse(name, new Use(now, false, use == null ? 0 : use.expiresAt()));
   }
 
   boolean isIdle(Name name, long now) {
-    Use use = uses.get(name);
-    return use != null && (use.presumed || now - use.usedAt >= IDLE_AFTER_MS);
+    Use use = notes.use(name);
+    return use != null && (use.presumed() || now - use.usedAt() >= IDLE_AFTER_MS);
   }
 
   /** When the name's TTL ends, or now if that is not known. */
   long expiresAt(Name name, long now) {
-    Use use = uses.get(name);
-    return use == null ? now : use.expiresAt.orElse(now);
+    Use use = notes.use(name);
+    return use == null || use.expiresAt() == 0 ? now : use.expiresAt();
   }
 
   void forget(Name name) {
-    uses.remove(name);
+    notes.forgetUse(name);
   }
 }

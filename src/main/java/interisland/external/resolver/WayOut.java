@@ -2,6 +2,7 @@ package interisland.external.resolver;
 
 import static interisland.base.health.Refusal.invalid;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.Server;
@@ -9,9 +10,11 @@ import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.ZoneRules;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -19,13 +22,22 @@ import org.xbill.DNS.Type;
  *
  * @param minTtlS the least time between two looks at a name, and the TTL of every record
  * @param types the record types that are asked for; A is always the first
+ * @param window {@link #queriesAtOnce}, or null for the default, which format 6 did not store
  */
 public record WayOut(
-    Name apex, Server resolver, long staleAfterMs, int minTtlS, int maxNames, List<Integer> types) {
+    Name apex,
+    Server resolver,
+    long staleAfterMs,
+    int minTtlS,
+    int maxNames,
+    List<Integer> types,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer window) {
+  public static final int DEFAULT_QUERIES_AT_ONCE = 32;
+  public static final int MOST_QUERIES_AT_ONCE = 1024;
   public static final int DEFAULT_MIN_TTL_S = 300;
   public static final int MAX_TTL_S = 86_400;
   public static final int DEFAULT_MAX_NAMES = 100_000;
-  public static final int MOST_NAMES = 2_000_000;
+  public static final int MOST_NAMES = 10_000_000;
   public static final int MAX_TYPES = 32;
   public static final List<Integer> DEFAULT_TYPES =
       List.of(
@@ -44,6 +56,11 @@ public record WayOut(
           Type.SSHFP,
           Type.NAPTR);
 
+  /**
+   * A name takes about 250 bytes at a leader, so such a limit needs a quarter of the heap's size.
+   */
+  private static final int HEAP_A_NAME = 1000;
+
   private static final int LEAST_HEAVY_TICKETS = 128;
 
   public WayOut {
@@ -57,10 +74,42 @@ public record WayOut(
     if (types.size() > MAX_TYPES) {
       throw invalid("at most " + MAX_TYPES + " types can be asked for");
     }
+    if (window != null && (window < 1 || window > MOST_QUERIES_AT_ONCE)) {
+      throw invalid("the queries at once must be from 1 to " + MOST_QUERIES_AT_ONCE);
+    }
+    window = Objects.equals(window, DEFAULT_QUERIES_AT_ONCE) ? null : window;
+  }
+
+  public WayOut(
+      Name apex,
+      Server resolver,
+      long staleAfterMs,
+      int minTtlS,
+      int maxNames,
+      List<Integer> types) {
+    this(apex, resolver, staleAfterMs, minTtlS, maxNames, types, null);
+  }
+
+  /** The limit of names that suits a gateway with a heap of this size. */
+  public static int namesFor(long heapBytes) {
+    return Math.clamp(
+        heapBytes / HEAP_A_NAME / DEFAULT_MAX_NAMES * DEFAULT_MAX_NAMES,
+        DEFAULT_MAX_NAMES,
+        MOST_NAMES);
+  }
+
+  /** How many queries for held names may be under way. */
+  public int queriesAtOnce() {
+    return window == null ? DEFAULT_QUERIES_AT_ONCE : window;
+  }
+
+  /** Any other window, given its size by default. */
+  int scaled(int usual) {
+    return Math.ceilDiv(usual * queriesAtOnce(), DEFAULT_QUERIES_AT_ONCE);
   }
 
   WayOut withBound(long boundMs) {
-    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types);
+    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window);
   }
 
   /** The least weight of a requester that has asked for a good part of the limit. */

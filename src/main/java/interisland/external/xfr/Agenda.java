@@ -2,12 +2,10 @@ package interisland.external.xfr;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -46,14 +44,13 @@ public final class Agenda {
     CompletableFuture<Next> start(Name name, int failuresInARow);
   }
 
-  private record Slot(long at, long order, Name name, int failures) {}
+  /** A name that waits, and how often its job has failed in a row. */
+  public record Slot(long at, long order, Name name, int failures) {}
 
   private final StateContext replica;
   private final int atOnce;
   private final Job job;
-  private final TreeSet<Slot> queue =
-      new TreeSet<>(Comparator.comparingLong(Slot::at).thenComparingLong(Slot::order));
-  private final Map<Name, Slot> waiting = new HashMap<>();
+  private final Timetable waiting;
 
   /** For each name under way, whether it was asked for again meanwhile. */
   private final Map<Name, Boolean> running = new HashMap<>();
@@ -71,12 +68,20 @@ public final class Agenda {
   private boolean closed;
 
   public Agenda(StateContext replica, int atOnce, Job job) {
+    this(replica, atOnce, new Timetable.OnHeap(), job);
+  }
+
+  public Agenda(StateContext replica, int atOnce, Timetable waiting, Job job) {
+    this.waiting = waiting;
     this.replica = replica;
     this.atOnce = atOnce;
     this.job = job;
   }
 
-  /** Keeps a share of the jobs for the timers, however much is due at once. */
+  /**
+   * Keeps a share of the jobs for the timers, however much is due at once. It needs the plain
+   * timetable.
+   */
   public Agenda sharingWithTimers() {
     sharing = true;
     return this;
@@ -92,7 +97,6 @@ public final class Agenda {
     } else if (old == null) {
       put(name, at, 0);
     } else if (at < old.at) {
-      queue.remove(old);
       put(name, at, old.failures);
     }
   }
@@ -105,10 +109,7 @@ public final class Agenda {
 
   /** Forgets a name that waits. A job that is under way decides for itself. */
   public void remove(Name name) {
-    Slot old = waiting.remove(name);
-    if (old != null) {
-      queue.remove(old);
-    }
+    waiting.remove(name);
   }
 
   public boolean isUnderWay(Name name) {
@@ -119,12 +120,16 @@ public final class Agenda {
   @SuppressWarnings("FutureReturnValueIgnored") // a job never fails
   public void run() {
     long now = now();
-    while (!closed && running.size() < atOnce && !queue.isEmpty() && queue.first().at <= now) {
-      Slot timed = queue.higher(new Slot(LAST_RANK, Long.MAX_VALUE, Name.ROOT, 0));
-      boolean timersTurn =
-          sharing && ++started % TIMERS_TURN == 0 && timed != null && timed.at <= now;
-      Slot slot = timersTurn ? timed : queue.first();
-      queue.remove(slot);
+    while (!closed && running.size() < atOnce) {
+      Slot first = waiting.first();
+      if (first == null || first.at > now) {
+        return;
+      }
+      Slot timed =
+          sharing && ++started % TIMERS_TURN == 0 && waiting instanceof Timetable.OnHeap plain
+              ? plain.firstAfter(LAST_RANK)
+              : null;
+      Slot slot = timed != null && timed.at <= now ? timed : first;
       waiting.remove(slot.name);
       running.put(slot.name, false);
       int failures = restarted.remove(slot.name) ? 0 : slot.failures;
@@ -160,8 +165,6 @@ public final class Agenda {
   }
 
   private void put(Name name, long at, int failures) {
-    Slot slot = new Slot(at, order++, name, failures);
-    queue.add(slot);
-    waiting.put(name, slot);
+    waiting.put(new Slot(at, order++, name, failures));
   }
 }

@@ -5,6 +5,7 @@ import interisland.base.health.Health;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Right;
+import interisland.external.resolver.AwaitedOutside;
 import interisland.federation.Party;
 import interisland.node.gateway.Island;
 import interisland.replication.partial.ask.AwaitedName;
@@ -98,16 +99,21 @@ public final class DiagnosisRoutes implements RouteGroup {
         call.parameter("limit").isEmpty() ? USUAL_LIMIT : Math.min(call.count("limit"), MAX_LIMIT);
     String self = island.state().island();
     List<Pending> found = new ArrayList<>();
-    orders
-        .read(() -> island.outside().awaited(under, limit + 1))
-        .forEach(
-            (name, failing) ->
-                found.add(
-                    new Pending(
-                        name,
-                        self,
-                        failing ? "failing at the resolver" : "asked of the resolver",
-                        failing ? "unknown" : "now")));
+    AwaitedOutside.Place place = null;
+    do {
+      AwaitedOutside.Place from = place;
+      AwaitedOutside page = orders.read(() -> AwaitedOutside.read(island.outside(), under, from));
+      place = page.next();
+      page.failing()
+          .forEach(
+              (name, failing) ->
+                  found.add(
+                      new Pending(
+                          name,
+                          self,
+                          failing ? "failing at the resolver" : "asked of the resolver",
+                          failing ? "unknown" : "now")));
+    } while (place != null && found.size() <= limit);
     for (Party party : island.directory().federation().parties()) {
       long next = 0;
       for (boolean first = true; found.size() <= limit && (first || next != 0); first = false) {

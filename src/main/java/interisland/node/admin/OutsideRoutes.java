@@ -2,6 +2,7 @@ package interisland.node.admin;
 
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.access.Right;
@@ -50,6 +51,7 @@ public final class OutsideRoutes implements RouteGroup {
         "stale_after_s",
         "min_ttl_s",
         "max_names",
+        "queries_at_once",
         "types");
     router.post("/v1/admin/resolvers/remove", this::close, "zone");
     router.post("/v1/admin/preload", this::preload, "for_now");
@@ -71,11 +73,20 @@ public final class OutsideRoutes implements RouteGroup {
                 ? known.get().staleAfterMs()
                 : ZoneRoutes.boundOrUsual(call, orders, island),
             number(call, "min_ttl_s", known.map(WayOut::minTtlS).orElse(WayOut.DEFAULT_MIN_TTL_S)),
-            number(call, "max_names", known.map(WayOut::maxNames).orElse(WayOut.DEFAULT_MAX_NAMES)),
+            number(
+                call,
+                "max_names",
+                known
+                    .map(WayOut::maxNames)
+                    .orElse(WayOut.namesFor(HeapBudget.PROCESS.heapBytes()))),
             call.parameter("types")
                 .map(text -> Stream.of(text.split(",", -1)).map(WayOut::type).toList())
                 .or(() -> known.map(WayOut::types))
-                .orElse(WayOut.DEFAULT_TYPES));
+                .orElse(WayOut.DEFAULT_TYPES),
+            number(
+                call,
+                "queries_at_once",
+                known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)));
     OwnZones.checkBound(way.staleAfterMs());
     var _ = orders.give(new OutsideCommand.Open(way));
     list(call);
@@ -106,6 +117,7 @@ public final class OutsideRoutes implements RouteGroup {
           .put("names", standing.names())
           .put("failing", standing.failing())
           .put("max_names", way.maxNames())
+          .put("queries_at_once", way.queriesAtOnce())
           .put("min_ttl_s", way.minTtlS())
           .put("stale_after_s", way.staleAfterMs() / 1000)
           .put("trouble", standing.trouble())

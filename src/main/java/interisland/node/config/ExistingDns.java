@@ -81,7 +81,12 @@ final class ExistingDns {
             .optional("types")
             .map(value -> value.list(item -> item.parsed(WayOut::type)))
             .orElse(WayOut.DEFAULT_TYPES);
-    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types);
+    int queriesAtOnce =
+        section
+            .optional("queries_at_once")
+            .map(value -> value.count(1, WayOut.MOST_QUERIES_AT_ONCE))
+            .orElse(WayOut.DEFAULT_QUERIES_AT_ONCE);
+    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce);
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys, Set<String> seen) {

@@ -13,17 +13,25 @@ import org.jspecify.annotations.Nullable;
  * zones have bits of their own, so that their many names keep no others alive.
  */
 public final class Usage implements Uses {
-  private static final int INDEX_BITS = 22;
+  /** The bits of an index among whole zones' names, and the fewest among the others'. */
+  private static final int LEAST_BITS = 22;
+
+  private static final int MOST_BITS = 28;
+
+  /** With a tenth of the names used each day, seven in eight of the others can then expire. */
+  private static final int MARKS_A_NAME = 32;
 
   /**
-   * One period's marks.
+   * One period's marks. Those of whole zones come first.
    *
    * @param recent those that were set since {@link Usage#clearRecent}. A lookup reads only these
    */
-  record Marks(long[] bits, long[] recent, long multiplier) {
+  record Marks(long[] bits, long[] recent, long multiplier, int indexBits) {
     private int index(long hash, boolean whole) {
-      return (int) ((hash * multiplier) >>> (Long.SIZE - INDEX_BITS))
-          | (whole ? 1 << INDEX_BITS : 0);
+      long mixed = hash * multiplier;
+      return whole
+          ? (int) (mixed >>> (Long.SIZE - LEAST_BITS))
+          : (int) (mixed >>> (Long.SIZE - indexBits)) + (1 << LEAST_BITS);
     }
 
     boolean has(long hash, boolean whole) {
@@ -31,7 +39,7 @@ public final class Usage implements Uses {
     }
   }
 
-  private volatile Marks marks = blank(1);
+  private volatile Marks marks = blank(1, LEAST_BITS);
   private final AtomicBoolean news = new AtomicBoolean();
   private final AtomicBoolean recentNews = new AtomicBoolean();
 
@@ -96,15 +104,16 @@ public final class Usage implements Uses {
     return news.getAndSet(false) ? marks : null;
   }
 
-  /** Starts a new period, and returns the marks of the last. */
-  Marks rotate() {
+  /** Starts a new period, with room for so many held names. Returns the marks of the last. */
+  Marks rotate(long names) {
     Marks last = marks;
-    marks = blank(last.multiplier * 0x9e3779b97f4a7c15L);
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(names * MARKS_A_NAME);
+    marks = blank(last.multiplier * 0x9e3779b97f4a7c15L, Math.clamp(bits, LEAST_BITS, MOST_BITS));
     return last;
   }
 
-  private static Marks blank(long multiplier) {
-    int words = (2 << INDEX_BITS) / Long.SIZE;
-    return new Marks(new long[words], new long[words], multiplier);
+  private static Marks blank(long multiplier, int indexBits) {
+    int words = ((1 << LEAST_BITS) + (1 << indexBits)) / Long.SIZE;
+    return new Marks(new long[words], new long[words], multiplier, indexBits);
   }
 }

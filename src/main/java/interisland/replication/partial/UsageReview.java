@@ -7,6 +7,7 @@ import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.ask.Holdings.Holding;
+import interisland.replication.partial.ask.NameCount;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Zone;
@@ -25,6 +26,7 @@ final class UsageReview {
 
   private final StateContext replica;
   private final Usage usage;
+  private final NameCount count;
   private final PinWalk pinned;
 
   /** From this node's config. It counts while the node leads. */
@@ -35,7 +37,8 @@ final class UsageReview {
   private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
-  UsageReview(StateContext replica, Usage usage, PinWalk pinned) {
+  UsageReview(StateContext replica, Usage usage, NameCount count, PinWalk pinned) {
+    this.count = count;
     this.pinned = pinned;
     this.replica = replica;
     this.usage = usage;
@@ -57,7 +60,7 @@ final class UsageReview {
     if (marks == null) {
       daily = now - startedAt >= Holdings.DAY_MS;
       startedAt = daily ? now : startedAt;
-      marks = daily ? usage.rotate() : usage.takeNews();
+      marks = daily ? usage.rotate(count.get()) : usage.takeNews();
       from = Holdings.PREFIX;
     }
     if (marks == null) {

@@ -60,8 +60,17 @@ final class ResolverCommand {
         description = "The least time between two looks at a name. Default: 300.")
     private @Nullable Long minTtlS;
 
-    @Option(names = "--max-names", paramLabel = "COUNT", description = "Default: 100000.")
+    @Option(
+        names = "--max-names",
+        paramLabel = "COUNT",
+        description = "Default: by the gateway's memory, and at least 100000.")
     private @Nullable Long maxNames;
+
+    @Option(
+        names = "--queries-at-once",
+        paramLabel = "COUNT",
+        description = "How many queries may refresh held names at once. Default: 32.")
+    private @Nullable Long queriesAtOnce;
 
     @Option(
         names = "--types",
@@ -88,6 +97,8 @@ final class ResolverCommand {
           minTtlS,
           "max_names",
           maxNames,
+          "queries_at_once",
+          queriesAtOnce,
           "types",
           types,
           "stale_after_s",

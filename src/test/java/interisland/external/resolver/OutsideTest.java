@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.KnownLimit;
 import interisland.base.health.Alarms;
+import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.DnsClient;
@@ -1149,6 +1150,70 @@ class OutsideTest {
     assertThat(mars.zone("earth").names())
         .containsExactlyInAnyOrderElementsOf(earth.zone("earth").names());
     assertThat(mars.partials.names()).as("no name is still awaited").isEqualTo(100);
+  }
+
+  private void preloadMany(int count) {
+    open(APEX, 100_000, 100 * BOUND_MS);
+    List<Name> names =
+        IntStream.range(0, count).mapToObj(i -> Name.of("n" + i + ".earth.")).toList();
+    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Preload(names, false)));
+  }
+
+  @Test
+  void aPreloadedNameIsIdleUntilAHostReadsIt() {
+    preloadMany(10);
+    world.scheduler.runFor(15_000);
+    dialer.requests.clear();
+    passMinutes(10, earth);
+    assertThat(dialer.count(Type.A)).isZero();
+
+    passMinutes(10, earth, "n1.earth.");
+    assertThat(dialer.count(Type.A)).isBetween(9L, 11L);
+  }
+
+  @Test
+  void aNewLeaderTakesOverALongListInSlicesAndConfirmsNothingUnseen(@TempDir Path folder) {
+    preloadMany(5000);
+    List<Name> awaited = new ArrayList<>();
+    AwaitedOutside.Place next = null;
+    do {
+      AwaitedOutside page = AwaitedOutside.read(outside, Name.ROOT, next);
+      awaited.addAll(page.failing().keySet());
+      next = page.next();
+    } while (next != null);
+    assertThat(awaited).hasSize(5000 - (int) earth.zone("earth").size()).isNotEmpty();
+    assertThat(world.scheduler.runUntil(() -> earth.zone("earth").size() == 5000, 600_000))
+        .isTrue();
+
+    world.skippedMs += BOUND_MS;
+    long restartedAt = world.clock.now();
+    earth.replica.restart(folder);
+    dialer.requests.clear();
+    assertThat(
+            world.scheduler.runUntil(
+                () -> earth.zone("earth").info().confirmedAt() >= restartedAt, 600_000))
+        .isTrue();
+    assertThat(dialer.count(Type.A)).isEqualTo(5000);
+  }
+
+  @Test
+  void theNamesOfFormat6AreCountedAndGiveWayInOrder(@TempDir Path folder) {
+    preloadMany(2500);
+    earth.replica.entry(() -> outside.wanted(APEX, Name.of("junk.earth."), null));
+    world.scheduler.runFor(60_000);
+    earth.replica.entry(
+        () -> {
+          for (int table : List.of(10, 11)) { // the index and the counts
+            earth.replica.state.store().deletePrefix(Keyspace.OUTSIDE.key(table).toBytes());
+          }
+        });
+    earth.replica.restart(folder);
+    assertThat(outside.standings().getFirst().names()).isEqualTo(2501);
+
+    open(2500);
+    world.scheduler.runFor(15_000);
+    assertThat(earth.zone("earth").size()).isEqualTo(2500);
+    assertThat(earth.lookUp("junk.earth.").status()).isEqualTo(Status.MISS);
   }
 
   @Test

@@ -358,7 +358,7 @@ class PartialsTest {
     world.settle();
     mars.partials.usage().accept(Name.of("mail.earth").hash());
     world.scheduler.runFor(1000);
-    var _ = mars.partials.usage().rotate(); // all that a restart does to the marks
+    var _ = mars.partials.usage().rotate(0); // all that a restart does to the marks
     for (int day = 42; day < 50; day++) {
       world.skippedMs += Holdings.DAY_MS;
       world.settle();

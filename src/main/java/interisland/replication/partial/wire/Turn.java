@@ -41,6 +41,11 @@ public record Turn(int level, int weight) {
     return new Turn(Math.max(0, level - bits(waiters / 2)), weight);
   }
 
+  /** Whether an operator has ordered the name. A host that awaits so many has a weight. */
+  public boolean isOrdered() {
+    return equals(ORDERED);
+  }
+
   public Turn best(Turn other) {
     return new Turn(Math.min(level, other.level), Math.min(weight, other.weight));
   }

@@ -1,0 +1,35 @@
+# Two million outside names
+
+**The problem.** A settlement depends on about two million outside names. A resolver allowed 100,000 by default. Those took 63 MB of the leader's heap, which would have been 1.3 GB. And 32 queries at once, at 50 ms each, give 640 a second, which the idle names alone use up.
+
+## What was on the heap
+
+| what | where | now |
+|---|---|---|
+| a mirror of each name's row | every gateway | read from the store |
+| the order in which names give way | every gateway | a stored index, and 64 counts |
+| the next look, the use and the last confirmation, in five collections | the leader | one row off the heap, of about 110 bytes with the name |
+
+## The order of giving way
+
+| option | verdict |
+|---|---|
+| Keep only the counts, and let the leader scan for victims. | No index to write. But a pass over two million rows takes far longer than a flood needs to add the next ten thousand names. |
+| Pick the oldest of a sample. | It fails in the same way while junk is a small share of the names. |
+| A stored index. | Chosen. One more write for each name that comes or goes. Older data has none, so the first trims build it. |
+
+## The leader's notes
+
+| option | verdict |
+|---|---|
+| Sweep idle names with a cursor, and keep notes only for those in use. | No memory for idle names. But it changes every rule of pacing, and a list that is being fetched, or that all fails, still needs its queue. |
+| Keep the timetable in the replicated store. | Each look would be a log entry, though it found no change. |
+| The same rules, on a hash table and binary heaps off the heap. | Chosen. `OutsideTest` passed unchanged. |
+
+A new leader takes names over 2,000 a tick, where it used to read them all in one step on the state loop. It confirms nothing for the zone until it has read them all.
+
+## Preloads are not uses
+
+Every new name counted as just used. Two million preloaded names would then have followed their TTLs for hours, ahead of the few thousand that hosts read. So a name that comes by an order, or along with another, begins idle. Its first use is reported within seconds, and causes a look.
+
+`Usage` had four million bits. With 200,000 names used a day, collisions would have renewed five in six idle names before they expired. It now has 32 bits for each held name. Probes that no look awaits had queues without a bound, which now end at 10,000 names.
