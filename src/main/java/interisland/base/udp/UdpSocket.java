@@ -29,6 +29,7 @@ public final class UdpSocket {
   final int descriptor;
   private final InetSocketAddress address;
   private DatagramBatch queued = new DatagramBatch(QUEUE_SLOTS, USUAL_DATAGRAM_BYTES);
+  private final Runnable flusher = this::flush;
   private volatile boolean stopped;
 
   private UdpSocket(int descriptor, InetSocketAddress address) {
@@ -130,6 +131,11 @@ public final class UdpSocket {
     }
     queued.add(to, datagram);
     return queued.size() == 1;
+  }
+
+  /** A task that calls {@link #flush}. It is always the same one. */
+  public Runnable flusher() {
+    return flusher;
   }
 
   public synchronized void flush() {

@@ -72,6 +72,10 @@ public final class HeldMisses {
     wait = longest;
   }
 
+  boolean holds() {
+    return !wait.isZero();
+  }
+
   /** As {@link TicketIssuer#issue}. The caller may use the query again at once. */
   CompletableFuture<Pending> issueAtOnce(Query query, InetAddress client) {
     return issuer.issue(new Requester(client, null), query.name(), query.type(), false);

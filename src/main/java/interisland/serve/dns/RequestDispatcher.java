@@ -7,7 +7,6 @@ import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.cluster.fence.Fence;
 import interisland.cluster.state.View;
-import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
 import interisland.ticket.Host;
@@ -55,17 +54,7 @@ public final class RequestDispatcher {
     this.used = used;
     this.searchLists = new SearchLists(loop::nanos);
     this.respondent = newRespondent();
-    this.misses =
-        new Misses(
-            (query, client, mayHold) ->
-                counted(
-                    query.name(),
-                    mayHold ? desk.issue(query, client) : desk.issueAtOnce(query, client)),
-            fence,
-            clock,
-            loop,
-            searchLists,
-            newRespondent());
+    this.misses = new Misses(desk, counters, fence, clock, loop, searchLists, newRespondent());
     this.costly =
         new CostlyLookups(
             CostlyLookups.ownThread(loop),
@@ -74,16 +63,6 @@ public final class RequestDispatcher {
             System::nanoTime);
     this.forwarding =
         new Forwarding(fence, loop, clock, misses, costly, searchLists, counters, respondent);
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // it only counts
-  private <T> CompletableFuture<T> counted(Name name, CompletableFuture<T> ticket) {
-    long began = loop.nanos();
-    counters.missed.add(name, 1, began);
-    if (!ticket.isDone()) {
-      ticket.thenRun(() -> counters.tickets.add(loop.nanos() - began, 1));
-    }
-    return ticket;
   }
 
   public Counters counters() {

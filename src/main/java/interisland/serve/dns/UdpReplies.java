@@ -4,6 +4,7 @@ import interisland.base.udp.ReturnAddress;
 import interisland.base.udp.Scopes;
 import interisland.base.udp.UdpSocket;
 import interisland.dns.access.SignedRequests;
+import interisland.ticket.AfterBatch;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,12 +32,18 @@ record UdpReplies(UdpSocket socket, ReturnAddress envelope, @Nullable Executor f
     return false;
   }
 
+  /** Sends a miss's reply, in one call with the others of its batch of tickets. */
+  void sendWithBatch(byte[] message) {
+    var _ = socket.queue(envelope, message);
+    AfterBatch.run(socket.flusher());
+  }
+
   @Override
   public CompletableFuture<?> send(byte[] message) {
     if (flusher == null) {
       socket.send(envelope, message);
     } else if (socket.queue(envelope, message)) {
-      flusher.execute(socket::flush);
+      flusher.execute(socket.flusher());
     }
     return CompletableFuture.completedFuture(message);
   }

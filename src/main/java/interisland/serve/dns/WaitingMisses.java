@@ -1,9 +1,8 @@
 package interisland.serve.dns;
 
 import interisland.ticket.Host;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,12 +20,22 @@ final class WaitingMisses {
   /** The most misses that ever wait, which bounds the memory. */
   private static final int MOST = 16_384;
 
+  /** Addresses share these by hash. Few share one with a flood, and they are refused with it. */
+  private static final int SLOTS = 1 << 14;
+
   // A lookup worker takes no lock that the ticket loop holds, or all its lookups could wait for it.
-  private final Map<Host, Integer> byAddress = new ConcurrentHashMap<>();
+  private final AtomicIntegerArray byAddress = new AtomicIntegerArray(SLOTS);
+  private final AtomicInteger addresses = new AtomicInteger();
+  private final long salt;
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger endedNow = new AtomicInteger();
   private final AtomicLong stretch = new AtomicLong();
   private volatile int endedBefore;
+
+  /** No host may know the salt, or it could share the slot of another. */
+  WaitingMisses(long salt) {
+    this.salt = salt;
+  }
 
   /** When the room is used up, only an address with less than an equal share may add a miss. */
   boolean hasRoom(Host client, long nanos) {
@@ -36,20 +45,28 @@ final class WaitingMisses {
       return true;
     }
     int room = Math.max(BURST, endedBefore);
-    int own = byAddress.getOrDefault(client, 0);
-    return own < BURST && all < MOST && (all < room || own < room / Math.max(1, byAddress.size()));
+    int own = byAddress.get(slot(client));
+    return own < BURST && all < MOST && (all < room || own < room / Math.max(1, addresses.get()));
   }
 
   void began(Host client) {
     waiting.incrementAndGet();
-    byAddress.merge(client, 1, Integer::sum);
+    if (byAddress.getAndIncrement(slot(client)) == 0) {
+      addresses.incrementAndGet();
+    }
   }
 
   void ended(Host client, long nanos) {
     advance(nanos);
     endedNow.incrementAndGet();
     waiting.decrementAndGet();
-    byAddress.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+    if (byAddress.decrementAndGet(slot(client)) == 0) {
+      addresses.decrementAndGet();
+    }
+  }
+
+  private int slot(Host client) {
+    return (int) client.hash(salt) & (SLOTS - 1);
   }
 
   private void advance(long nanos) {

@@ -47,6 +47,9 @@ public final class Responder {
   private final Walk walk;
   private final Hits hits;
   private Hits.Held held = Hits.Held.OWN;
+  private final PendingText pendingText = new PendingText();
+  private String lastReason = "";
+  private byte[] lastReasonText = {};
   private final ResponseWriter out;
   private @Nullable ProofPrefetcher proofPrefetcher;
   private long staleSeconds = -1;
@@ -181,11 +184,12 @@ public final class Responder {
 
   /** Makes the reply to a miss. */
   public void pending(Query query, String ticket, Expectation expected) {
-    fail(
+    empty(
         query,
+        available(query),
         Rcode.SERVFAIL,
         ExtendedErrorCodeOption.NO_REACHABLE_AUTHORITY,
-        "pending ticket=" + ticket + " expected=" + expected.text());
+        pendingText.of(ticket, expected));
   }
 
   /**
@@ -194,7 +198,12 @@ public final class Responder {
    */
   public void fail(Query query, int rcode, int extendedError, String reason) {
     int flags = rcode == Rcode.SERVFAIL ? available(query) : 0;
-    empty(query, flags, rcode, extendedError, text(reason));
+    // An overloaded gateway gives one reason again and again.
+    if (!reason.equals(lastReason)) {
+      lastReason = reason;
+      lastReasonText = text(reason);
+    }
+    empty(query, flags, rcode, extendedError, lastReasonText);
   }
 
   public byte[] bytes() {

@@ -14,7 +14,7 @@ class WaitingMissesTest {
 
   private record Waiter(Host host, long since) {}
 
-  private final WaitingMisses waiting = new WaitingMisses();
+  private final WaitingMisses waiting = new WaitingMisses(1);
   private final Deque<Waiter> queue = new ArrayDeque<>();
 
   private boolean offer(int address, long now) {
