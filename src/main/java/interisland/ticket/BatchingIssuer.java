@@ -174,9 +174,7 @@ public final class BatchingIssuer implements TicketIssuer {
       return false;
     }
     Round round = new Round();
-    for (int taken = 0; taken < MAX_ROUND && turns.hasNext(); taken++) {
-      round.take(turns.take());
-    }
+    round.takeMisses();
     round.append();
     log.propose();
     long pauseMs = gathering.pauseMs(lastCameAt, loop.nanos());
@@ -213,9 +211,23 @@ public final class BatchingIssuer implements TicketIssuer {
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
 
-    void take(Miss miss) {
+    /** Judging is mostly waiting for memory, so the misses' reads are made together first. */
+    void takeMisses() {
+      List<Miss> misses = new ArrayList<>();
+      List<byte[]> fingerprints = new ArrayList<>();
+      while (misses.size() < MAX_ROUND && turns.hasNext()) {
+        misses.add(turns.take());
+        fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));
+      }
+      terms.stored().prefetch(fingerprints);
+      for (int i = 0; i < misses.size(); i++) {
+        take(misses.get(i), fingerprints.get(i));
+      }
+    }
+
+    private void take(Miss miss, byte[] fingerprint) {
       try {
-        if (judge(miss)) {
+        if (judge(miss, fingerprint)) {
           return;
         }
       } catch (Refusal | UncheckedIOException _) {
@@ -226,9 +238,8 @@ public final class BatchingIssuer implements TicketIssuer {
     }
 
     /** Returns whether the miss is for the journal. */
-    private boolean judge(Miss miss) {
+    private boolean judge(Miss miss, byte[] fingerprint) {
       TicketRequest application = miss.application();
-      byte[] fingerprint = terms.ids().fingerprint(application);
       Ticket ticket = terms.stored().latest(application, fingerprint);
       boolean pending = ticket != null && !ticket.answered() && ticket.number() <= terms.issued();
       // The log notes a repeated confirmation, unless a full disk may have stopped it.
@@ -297,17 +308,19 @@ public final class BatchingIssuer implements TicketIssuer {
   @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
   private void follow(Journal.Held held, List<Miss> fresh, List<Pending> ids) {
     held.durable.whenComplete(
-        (durable, failure) -> {
-          for (int i = 0; i < fresh.size(); i++) {
-            Miss miss = fresh.get(i);
-            if (failure != null) {
-              underWay.remove(miss.key(), miss.result());
-              miss.result().completeExceptionally(failure);
-            } else if (durable) {
-              miss.result().complete(ids.get(i));
-            }
-          }
-        });
+        (durable, failure) ->
+            AfterBatch.handOut(
+                () -> {
+                  for (int i = 0; i < fresh.size(); i++) {
+                    Miss miss = fresh.get(i);
+                    if (failure != null) {
+                      underWay.remove(miss.key(), miss.result());
+                      miss.result().completeExceptionally(failure);
+                    } else if (durable) {
+                      miss.result().complete(ids.get(i));
+                    }
+                  }
+                }));
     held.released.thenRun(
         () -> {
           for (Miss miss : fresh) {

@@ -47,8 +47,18 @@ final class Counts {
     }
   }
 
+  /** Brings the counts of these requests' addresses into the processor's cache. */
+  void prefetch(List<TicketRequest> requests) {
+    issued.prefetch(requests);
+    inboxSizes.prefetch(requests);
+  }
+
   long pending(byte[] address) {
-    long given = issuedTo(address);
+    return pending(address, issuedTo(address));
+  }
+
+  /** The same, for a caller that has just read {@link #issuedTo}. */
+  long pending(byte[] address, long given) {
     return given == 0 ? 0 : given - inboxSize(address) - answeredToSecrets.get(address);
   }
 

@@ -4,9 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.PagedQueue;
 import interisland.base.store.Store;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,44 +17,36 @@ final class RecentCounts {
   /** About two for each host of a large island. The first use after a reload reads them all. */
   static final int MAX_CHANGES = 1 << 16;
 
-  /**
-   * An inbox of a secret is a hash, so its first 16 bytes are enough. See {@link Host} for the
-   * order.
-   */
-  private record Owner(Host start, int length) implements Comparable<Owner> {
-    static Owner of(byte[] owner) {
-      return new Owner(Host.of(owner), owner.length);
-    }
-
-    @Override
-    public int compareTo(Owner other) {
-      return length != other.length
-          ? Integer.compare(length, other.length)
-          : start.compareTo(other.start);
-    }
-  }
-
   private final PagedQueue changes;
+  private final long salt;
   private final ObjLongConsumer<byte[]> rows;
 
   /** The count of each owner that has a change in the queue. Null until it is first needed. */
-  private volatile @Nullable Map<Owner, AtomicLong> newest;
+  private volatile @Nullable OwnerCounts newest;
 
   /** The consumer writes an owner's row. */
-  RecentCounts(Store store, byte[] prefix, ObjLongConsumer<byte[]> rows) {
+  RecentCounts(Store store, byte[] prefix, long salt, ObjLongConsumer<byte[]> rows) {
     changes = new PagedQueue(store, prefix);
+    this.salt = salt;
     this.rows = rows;
   }
 
   /** The count, or {@link CountCache#UNKNOWN} if the owner's row has it. Any thread may call. */
   long get(byte[] owner) {
-    AtomicLong count = newest().get(Owner.of(owner));
-    return count == null ? CountCache.UNKNOWN : count.get();
+    return newest().get(owner);
+  }
+
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
+  void prefetch(List<TicketRequest> requests) {
+    newest().prefetch(requests);
   }
 
   /** The count must be higher than any of the owner's in the queue. */
   void add(byte[] owner, long count) {
-    newest().computeIfAbsent(Owner.of(owner), _ -> new AtomicLong(count)).set(count);
+    newest().put(owner, count);
     int bytes = 1 + owner.length + ByteWriter.varintBytes(count);
     changes.add(new ByteWriter(bytes).sized(owner).varint(count).finish());
     if (changes.size() > MAX_CHANGES) {
@@ -77,29 +67,29 @@ final class RecentCounts {
   }
 
   private void settleOldest() {
-    Map<Owner, AtomicLong> counts = newest();
+    OwnerCounts counts = newest();
     ByteReader in = new ByteReader(changes.take());
     byte[] owner = in.sized();
     long count = in.varint();
     if (get(owner) == count) {
       // In this order, another thread finds the count in one place or the other.
       rows.accept(owner, count);
-      counts.remove(Owner.of(owner));
+      counts.remove(owner);
     }
   }
 
-  private Map<Owner, AtomicLong> newest() {
-    Map<Owner, AtomicLong> known = newest;
+  private OwnerCounts newest() {
+    OwnerCounts known = newest;
     return known != null ? known : load();
   }
 
-  private synchronized Map<Owner, AtomicLong> load() {
+  private synchronized OwnerCounts load() {
     if (newest == null) {
-      Map<Owner, AtomicLong> read = new ConcurrentHashMap<>();
+      OwnerCounts read = new OwnerCounts(salt);
       changes.forEachStored(
           change -> {
             ByteReader in = new ByteReader(change);
-            read.put(Owner.of(in.sized()), new AtomicLong(in.varint()));
+            read.put(in.sized(), in.varint());
           });
       newest = read;
     }

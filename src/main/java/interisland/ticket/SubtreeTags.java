@@ -13,7 +13,7 @@ final class SubtreeTags {
   /** This limit bounds what a host can add to the index with one long name. */
   static final int MAX_LABELS = 6;
 
-  private static final int REMEMBERED = 256;
+  private static final int REMEMBERED = 4096;
 
   private record Tagged(Name name, long[] tags) {}
 

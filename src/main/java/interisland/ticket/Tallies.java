@@ -2,7 +2,9 @@ package interisland.ticket;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +18,41 @@ final class Tallies {
   private final CountCache cache;
   private final RecentCounts recent;
 
+  /** Null until it is first needed. */
+  private volatile @Nullable Boolean unused;
+
   Tallies(Store store, TicketTable table, long salt) {
     this.store = store;
     this.table = table;
     cache = new CountCache(salt);
     byte[] prefix = TicketTable.RECENT_COUNTS.key().raw(table.key().toBytes()).toBytes();
-    recent = new RecentCounts(store, prefix, this::write);
+    recent = new RecentCounts(store, prefix, salt, this::write);
   }
 
   void flush() {
     recent.flush();
   }
 
+  void prefetch(List<TicketRequest> requests) {
+    if (!isUnused()) {
+      recent.prefetch(requests);
+    }
+  }
+
+  /** Most islands have no secrets, so one of their tables never has a count. */
+  private boolean isUnused() {
+    if (unused == null) {
+      byte[] prefix = table.key().toBytes();
+      unused =
+          recent.isEmpty() && Page.read(store, prefix, Store.after(prefix), 1).rows().isEmpty();
+    }
+    return unused;
+  }
+
   long get(byte[] owner) {
+    if (isUnused()) {
+      return 0;
+    }
     long count = remembered(owner);
     if (count == CountCache.UNKNOWN) {
       count = count(store.probe(key(owner)));
@@ -39,6 +63,9 @@ final class Tallies {
 
   /** Like {@link #get}, but for any thread. */
   long peek(byte[] owner) {
+    if (Boolean.TRUE.equals(unused)) {
+      return 0;
+    }
     long count = remembered(owner);
     return count == CountCache.UNKNOWN ? count(store.peek(key(owner))) : count;
   }
@@ -55,6 +82,9 @@ final class Tallies {
   /** Returns the new count. */
   long addOne(byte[] owner) {
     long count = get(owner) + 1;
+    if (count == 1) {
+      unused = false;
+    }
     recent.add(owner, count);
     return count;
   }

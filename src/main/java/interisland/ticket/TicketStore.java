@@ -137,11 +137,26 @@ final class TicketStore {
     return null;
   }
 
+  /** Makes the {@link #latest} of each of these fingerprints quicker. Any thread may call. */
+  void prefetch(List<byte[]> fingerprints) {
+    long[] hashes = new long[fingerprints.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = hashOf(fingerprints.get(i));
+    }
+    waiting.prefetch(hashes);
+    answered.prefetch(hashes);
+  }
+
   /** The newest ticket of a requester and question. Any thread may call. */
   @Nullable Ticket latest(TicketRequest application, byte[] fingerprint) {
+    long hash = hashOf(fingerprint);
+    // In this order, as a ticket is answered before it stops waiting.
+    if (!waiting.mayHave(hash) && !answered.mayHave(hash)) {
+      return null;
+    }
     Predicate<Ticket> isSame = ticket -> ticket.application().isRepeatOf(application);
-    Ticket pending = newest(waiting, hashOf(fingerprint), isSame);
-    return pending != null ? pending : newest(answered, hashOf(fingerprint), isSame);
+    Ticket pending = newest(waiting, hash, isSame);
+    return pending != null ? pending : newest(answered, hash, isSame);
   }
 
   /** Whether a pending ticket has been neither answered nor moved. Any thread may call. */

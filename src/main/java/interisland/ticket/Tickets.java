@@ -60,6 +60,8 @@ public final class Tickets implements StateModule<TicketCommand> {
   /** Enough for the names of one full reply. */
   private static final int SLICES_A_RELEASE = 2;
 
+  private static final int FOLDED_TOGETHER = 64;
+
   private static final byte[] SETTINGS = TicketTable.SETTINGS.key().toBytes();
 
   private record Settings(byte[] secret, long limitPerAddress, long nameLimit) {}
@@ -378,14 +380,33 @@ public final class Tickets implements StateModule<TicketCommand> {
       return List.of(denied(Refusal.Reason.CONFLICT, "its era is over"));
     }
     for (ByteReader in = new ByteReader(fold.applications()); in.remaining() > 0; ) {
-      TicketRequest application = TicketRequest.read(in);
-      byte[] fingerprint = ticketStore().ids.fingerprint(application);
-      if (ticketStore().latest(application, fingerprint) == null) {
-        Question question = application.question();
-        add(application, fingerprint, false, partials.outline(question.name(), question.type()));
-      }
+      foldSome(in);
     }
     return List.of();
+  }
+
+  /** Most of a fold is waiting for memory, so a group's reads are made together first. */
+  private void foldSome(ByteReader in) {
+    TicketStore ticketStore = ticketStore();
+    List<TicketRequest> group = new ArrayList<>(FOLDED_TOGETHER);
+    List<byte[]> fingerprints = new ArrayList<>(FOLDED_TOGETHER);
+    while (group.size() < FOLDED_TOGETHER && in.remaining() > 0) {
+      group.add(TicketRequest.read(in));
+      fingerprints.add(ticketStore.ids.fingerprint(group.getLast()));
+    }
+    ticketStore.prefetch(fingerprints);
+    ticketStore.counts.prefetch(group);
+    for (int i = 0; i < group.size(); i++) {
+      TicketRequest application = group.get(i);
+      if (ticketStore.latest(application, fingerprints.get(i)) == null) {
+        Question question = application.question();
+        add(
+            application,
+            fingerprints.get(i),
+            false,
+            partials.outline(question.name(), question.type()));
+      }
+    }
   }
 
   /** Folds what a stopped node's journal holds, after its log has been applied. */
@@ -441,7 +462,8 @@ public final class Tickets implements StateModule<TicketCommand> {
     long era = loaded().eras.forNewTicket();
     long stamp = renewed || era == 0 ? ticketStore.ids.stamp(replica.epoch(), fingerprint) : -era;
     byte[] address = application.address();
-    Turn turn = Turn.of(ticketStore.counts.pending(address), ticketStore.counts.issuedTo(address));
+    long given = ticketStore.counts.issuedTo(address);
+    Turn turn = Turn.of(ticketStore.counts.pending(address, given), given);
     Ticket ticket = ticketStore.add(application, fingerprint, stamp, answer.last());
     if (question.isMissedBy(answer, replica.island())) {
       loaded().resolution.waits(ticket);

@@ -28,15 +28,26 @@ public final class ByteWriter {
   }
 
   public ByteWriter u16(int value) {
-    return u8(value >>> 8).u8(value);
+    int at = extend(Short.BYTES);
+    bytes[at] = (byte) (value >>> 8);
+    bytes[at + 1] = (byte) value;
+    return this;
   }
 
   public ByteWriter u32(int value) {
-    return u16(value >>> 16).u16(value);
+    return fixed(value, Integer.BYTES);
   }
 
   public ByteWriter u64(long value) {
-    return u32((int) (value >>> 32)).u32((int) value);
+    return fixed(value, Long.BYTES);
+  }
+
+  private ByteWriter fixed(long value, int length) {
+    int at = extend(length);
+    for (int i = 0; i < length; i++) {
+      bytes[at + i] = (byte) (value >>> (length - 1 - i) * Byte.SIZE);
+    }
+    return this;
   }
 
   /** Unsigned LEB128. */

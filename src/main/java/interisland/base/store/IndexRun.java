@@ -125,6 +125,15 @@ final class IndexRun {
     return filters != null && filters.rulesOut(groupOf(hash), hash);
   }
 
+  /** See {@link IndexedLog#prefetch}. */
+  long prefetch(long[] hashes) {
+    long sum = 0;
+    for (int i = 0; filters != null && i < hashes.length; i++) {
+      sum += filters.touch(groupOf(hashes[i]), hashes[i]);
+    }
+    return sum;
+  }
+
   /** False only if no two entries have this hash. */
   boolean mayRepeat(long hash) {
     return mayHave(hash ^ REPEATED);

@@ -27,6 +27,9 @@ public final class IndexedLog {
   private final LogPages pages;
   private final LogIndex index;
 
+  @SuppressWarnings("UnusedVariable") // the compiler would otherwise drop the reads
+  private long prefetched;
+
   /**
    * The log takes the keys under the prefix, in that table and in the {@linkplain Keyspace#FILED
    * filed} and {@linkplain Keyspace#FILED_BRIEFLY briefly filed} ones of the same number.
@@ -114,6 +117,14 @@ public final class IndexedLog {
 
   public int pageSize() {
     return shape.pageSize();
+  }
+
+  /**
+   * Brings into the processor's cache what searches for these hashes will read. A search waits for
+   * each read in turn, whereas these overlap. It takes no lock.
+   */
+  public void prefetch(long[] hashes) {
+    prefetched = index.prefetch(hashes);
   }
 
   /** False only if no record has this hash. It takes no lock and reads nothing. */

@@ -94,6 +94,19 @@ final class LogIndex {
     }
   }
 
+  /** See {@link IndexedLog#prefetch}. */
+  long prefetch(long[] hashes) {
+    Parts now = parts;
+    if (now == null) {
+      return 0;
+    }
+    long sum = now.newest.prefetch(hashes);
+    for (IndexRun run : now.runs) {
+      sum += run.prefetch(hashes);
+    }
+    return sum;
+  }
+
   /** False only if no entry has this hash. It needs no lock. */
   boolean mayHave(long hash) {
     Parts now = parts;

@@ -91,6 +91,17 @@ final class NewestEntries {
     return NONE;
   }
 
+  /** See {@link IndexedLog#prefetch}. */
+  long prefetch(long[] hashes) {
+    Table now = table;
+    long sum = 0;
+    for (long hash : hashes) {
+      int at = now.lastOfSlot.getPlain(now.slot(hash));
+      sum += now.entries[at] + now.before[at];
+    }
+    return sum;
+  }
+
   /** The places with this hash, newest first. */
   Longs find(long hash) {
     Table now = table;

@@ -72,9 +72,22 @@ final class RunFilters {
     if (words == 0) {
       return found != 0;
     }
-    LongBuffer slab = slabs[(int) (found >>> (Integer.SIZE + OFFSET_BITS)) - 1];
-    int at = ((int) (found >>> Integer.SIZE) & (SLAB_WORDS - 1)) + place(hash, words);
-    return !passes(hash, slab.get(at), slab.get(at + 1));
+    int at = offset(found, hash);
+    return !passes(hash, slab(found).get(at), slab(found).get(at + 1));
+  }
+
+  /** Reads what {@link #rulesOut} would, and decides nothing by it. */
+  long touch(int group, long hash) {
+    long found = kept.get(group);
+    return (int) found == 0 ? 0 : slab(found).get(offset(found, hash));
+  }
+
+  private LongBuffer slab(long found) {
+    return slabs[(int) (found >>> (Integer.SIZE + OFFSET_BITS)) - 1];
+  }
+
+  private static int offset(long found, long hash) {
+    return ((int) (found >>> Integer.SIZE) & (SLAB_WORDS - 1)) + place(hash, (int) found);
   }
 
   private static boolean passes(long hash, long first, long second) {

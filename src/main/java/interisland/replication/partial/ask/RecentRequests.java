@@ -4,26 +4,32 @@ import interisland.replication.partial.wire.Turn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the {@link Outstanding} names that were lately used, in one array of at most 12 MiB.
- * It may forget any name at any time. Any thread may call.
+ * A cache of the {@link Outstanding} names that were lately used, in at most 12 MiB. It may forget
+ * any name at any time. Any thread may call.
  */
 final class RecentRequests {
   private static final int MAX_SLOTS = 1 << 18;
-  private static final int WAYS = 4;
 
-  // The words of a slot that follow the key's two. The key's first word is 0 in a free slot.
-  private static final int PLACE = 2;
-  private static final int SENT_AT = 3;
-  private static final int NUMBER = 4;
-  private static final int REST = 5;
-  private static final int WORDS = 6;
+  /** A name may be in any slot of two buckets, so few are forgotten until the cache is full. */
+  private static final int WAYS = 8;
+
+  // The words of a slot.
+  private static final int LOW = 0;
+  private static final int PLACE = 1;
+  private static final int SENT_AT = 2;
+  private static final int NUMBER = 3;
+  private static final int REST = 4;
+  private static final int WORDS = 5;
+
+  /** Each key's first word, or 0 in a free slot. They lie apart, so a bucket is quickly read. */
+  private long[] highs = new long[WAYS];
 
   private long[] words = new long[WAYS * WORDS];
-  private int evictions;
+  private int used;
 
   synchronized Outstanding.@Nullable Kept find(Outstanding.Key key) {
-    int at = slot(key.high(), key.low());
-    if (!holds(at, key.high(), key.low())) {
+    int at = slotOf(key.high(), key.low()) * WORDS;
+    if (at < 0) {
       return null;
     }
     long rest = words[at + REST];
@@ -35,59 +41,74 @@ final class RecentRequests {
   }
 
   synchronized void note(Outstanding.Key key, Outstanding.Kept kept) {
-    int at = slot(key.high(), key.low());
-    boolean evicts = words[at] != 0 && !holds(at, key.high(), key.low());
+    int slot = slotOf(key.high(), key.low());
+    int at = (slot < 0 ? take(key.high(), key.low()) : slot) * WORDS;
     Origin.Wanted wanted = kept.wanted();
     int flags = (wanted.twoAnswers() ? 1 : 0) | (kept.amended() ? 2 : 0);
-    words[at] = key.high();
-    words[at + 1] = key.low();
+    words[at + LOW] = key.low();
     words[at + PLACE] = kept.place();
     words[at + SENT_AT] = wanted.sentAt();
     words[at + NUMBER] = wanted.number();
     words[at + REST] =
         wanted.waiters() << 24 | wanted.turn().level() << 16 | wanted.turn().weight() << 8 | flags;
-    if (evicts && slots() < MAX_SLOTS && ++evictions > slots() / 64) {
+    if (highs.length < MAX_SLOTS && used > highs.length / 4 * 3) {
       grow();
     }
   }
 
   synchronized void forget(Outstanding.Key key) {
-    int at = slot(key.high(), key.low());
-    if (holds(at, key.high(), key.low())) {
-      words[at] = 0;
+    int slot = slotOf(key.high(), key.low());
+    if (slot >= 0) {
+      highs[slot] = 0;
+      used--;
     }
   }
 
   private void grow() {
+    long[] oldHighs = highs;
     long[] old = words;
+    highs = new long[2 * oldHighs.length];
     words = new long[2 * old.length];
-    evictions = 0;
-    for (int at = 0; at < old.length; at += WORDS) {
-      if (old[at] != 0) {
-        System.arraycopy(old, at, words, slot(old[at], old[at + 1]), WORDS);
+    used = 0;
+    for (int slot = 0; slot < oldHighs.length; slot++) {
+      if (oldHighs[slot] != 0) {
+        int to = take(oldHighs[slot], old[slot * WORDS + LOW]);
+        System.arraycopy(old, slot * WORDS, words, to * WORDS, WORDS);
       }
     }
   }
 
-  /** The key's slot, or else a free one, or else the one that it is to take over. */
-  private int slot(long high, long low) {
-    int home = (int) low & (slots() - 1);
-    int free = home * WORDS;
-    for (int way = WAYS - 1; way >= 0; way--) {
-      int at = (home ^ way) * WORDS;
-      if (holds(at, high, low)) {
-        return at;
+  /** The key's slot, or -1. */
+  private int slotOf(long high, long low) {
+    for (int way = 0; way < 2 * WAYS; way++) {
+      int slot = slot(low, way);
+      if (highs[slot] == high && words[slot * WORDS + LOW] == low) {
+        return slot;
       }
-      free = words[at] == 0 ? at : free;
     }
-    return free;
+    return -1;
   }
 
-  private boolean holds(int at, long high, long low) {
-    return words[at] == high && words[at + 1] == low;
+  /** Gives a new key a free slot of the emptier bucket, or else another's. */
+  private int take(long high, long low) {
+    int slot = slot(low, 0);
+    int mostFree = 0;
+    for (int first = 0; first < 2 * WAYS; first += WAYS) {
+      int free = 0;
+      for (int way = first; way < first + WAYS; way++) {
+        if (highs[slot(low, way)] == 0 && ++free > mostFree) {
+          mostFree = free;
+          slot = slot(low, way);
+        }
+      }
+    }
+    used += mostFree > 0 ? 1 : 0;
+    highs[slot] = high;
+    return slot;
   }
 
-  private int slots() {
-    return words.length / WORDS;
+  private int slot(long low, int way) {
+    int home = (int) (way < WAYS ? low : low >>> Integer.SIZE);
+    return (home ^ (way % WAYS)) & (highs.length - 1);
   }
 }
