@@ -45,7 +45,7 @@ public final class ByteWriter {
   private ByteWriter fixed(long value, int length) {
     int at = extend(length);
     for (int i = 0; i < length; i++) {
-      bytes[at + i] = (byte) (value >>> (length - 1 - i) * Byte.SIZE);
+      bytes[at + i] = (byte) (value >>> ((length - 1 - i) * Byte.SIZE));
     }
     return this;
   }
