@@ -16,6 +16,7 @@ import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
 import interisland.cluster.state.View;
+import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.replication.partial.Partials;
 import interisland.replication.partial.ask.Arrival;
@@ -90,6 +91,10 @@ public final class Tickets implements StateModule<TicketCommand> {
   private long limitPerAddress;
   private long nameLimit;
   private volatile long open;
+
+  /** The position of the last answer since a reload. Its entry makes a view. */
+  private volatile long answeredAt;
+
   private volatile long issued;
 
   public Tickets(StateContext replica, Ledger ledger, Partials partials) {
@@ -208,6 +213,15 @@ public final class Tickets implements StateModule<TicketCommand> {
     return open;
   }
 
+  /**
+   * How many tickets are pending, once every gateway's inboxes have those that are not. Any thread
+   * may call.
+   */
+  public CompletableFuture<Long> shownOpen(Views views) {
+    long count = open;
+    return views.readAtLeast(Math.max(answeredAt, views.latest().position())).thenApply(_ -> count);
+  }
+
   /** How many tickets were ever issued. Any thread may call. */
   public long issued() {
     return issued;
@@ -283,6 +297,7 @@ public final class Tickets implements StateModule<TicketCommand> {
     InboxEpochs epochs = new InboxEpochs(replica, ticketStore::answers);
     loaded = new Loaded(ticketStore, epochs, new Eras(replica, ticketStore, epochs), resolution);
     repeats.clear();
+    answeredAt = 0;
     standing.reloaded();
     publish(true);
     watchers.wakeAll();
@@ -302,6 +317,7 @@ public final class Tickets implements StateModule<TicketCommand> {
   }
 
   private void delivered(TicketRequest application) {
+    answeredAt = replica.peekPosition();
     epochs().answered();
     repeats.forget(application);
     watchers.delivered(application.inbox());

@@ -179,6 +179,28 @@ class TicketJournalTest {
   }
 
   @Test
+  void noGatewayCountsAnAnswerThatAnotherInboxMayLack() {
+    start(3);
+    ask(nodes.getFirst(), "www.earth");
+    world.run(1000);
+    Machine leader = site.leader().orElseThrow();
+    Tickets tickets = leader.gateway().island().tickets();
+    world.space.cutOff("earth", false);
+    assertThat(
+            world.runUntil(() -> leader.gateway().island().partials().requestsSent() > 0, 60_000))
+        .isTrue();
+    List<Machine> others = nodes.stream().filter(node -> !node.equals(leader)).toList();
+    others.forEach(node -> node.life().threads().get(STATE_THREAD).pause());
+    assertThat(world.runUntil(() -> tickets.open() == 0, 60_000)).isTrue();
+
+    var shown = tickets.shownOpen(leader.gateway().fence());
+    world.run(5);
+    assertThat(shown).isNotDone();
+    others.forEach(Machine::resume);
+    assertThat(world.await(shown)).isZero();
+  }
+
+  @Test
   void aMinorityShowsNoTicket() {
     start(5);
     nodes.subList(2, 5).forEach(Machine::kill);

@@ -106,7 +106,8 @@ public final class StatusRoutes implements RouteGroup {
       // So that the counts include what a client has just done on another node.
       attempt(tickets.catchUp());
     }
-    Optional<View> view = view();
+    Optional<Long> open = views.mayAnswer() ? attempt(tickets.shownOpen(views)) : Optional.empty();
+    Optional<View> view = open.isPresent() ? view() : Optional.empty();
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("island", replica.island());
     body.put("node", node);
@@ -115,7 +116,7 @@ public final class StatusRoutes implements RouteGroup {
     body.put("answering", view.isPresent());
     body.put("time", Instant.ofEpochMilli(replica.clock().now()).toString());
     body.put("zones", view.map(this::zones).orElse(List.of()));
-    body.put("tickets_open", tickets.open());
+    body.put("tickets_open", open.orElseGet(tickets::open));
     body.put("requests_sent", partials.requestsSent());
     body.put("lookups", partials.usage().hits().counts());
     body.put("pinned_names", partials.pinnedNames());
