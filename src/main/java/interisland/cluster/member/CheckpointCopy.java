@@ -31,7 +31,7 @@ final class CheckpointCopy {
   /** The most chunks that are asked for and not yet written. */
   static final int WINDOW_CHUNKS = 8;
 
-  private static final int FIRST_FORMAT_WITH_SMALL_CHUNKS = 7;
+  private static final int FIRST_FORMAT_THAT_HEEDS_READS = 7;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
 
   private final long transfer;
@@ -42,7 +42,9 @@ final class CheckpointCopy {
   private final Consumer<Checkpoint> copied;
   private final Consumer<String> failed;
   private final CopyPace pace;
-  private final boolean takesSmallChunks;
+
+  /** Whether the source heeds a read's length and its wish for compression. */
+  private final boolean heedsReads;
 
   /** The files of which some chunks are yet to be asked for. */
   private final Deque<Integer> wanted = new ArrayDeque<>();
@@ -75,7 +77,7 @@ final class CheckpointCopy {
     files = incoming.manifest().files();
     unwritten = files.stream().mapToLong(Manifest.File::size).toArray();
     pace = new CopyPace(environment.raft().nanos());
-    takesSmallChunks = Checkpoint.formatOf(incoming.manifest()) >= FIRST_FORMAT_WITH_SMALL_CHUNKS;
+    heedsReads = Checkpoint.formatOf(incoming.manifest()) >= FIRST_FORMAT_THAT_HEEDS_READS;
     probe = transfer;
     Set<Manifest.File> held = new HashSet<>();
     inBackground(() -> held.addAll(incoming.begin()), () -> begin(held));
@@ -115,9 +117,12 @@ final class CheckpointCopy {
       return false;
     }
     awaited.remove(read);
+    if (read.packed()) {
+      pace.unpacked(chunk.bytes().length, Math.max(chunk.bytes().length, chunk.plainLength()));
+    }
     Manifest.File file = files.get(read.file());
     inBackground(
-        () -> incoming.write(file, read.offset(), chunk.bytes()),
+        () -> incoming.write(file, read.offset(), chunk.plain()),
         () -> {
           unwritten[read.file()] -= Math.min(read.length(), file.size() - read.offset());
           if (unwritten[read.file()] == 0) {
@@ -169,12 +174,14 @@ final class CheckpointCopy {
   }
 
   private void askForNext(long now) {
-    int length = takesSmallChunks ? pace.chunkBytes() : MOST_CHUNK_BYTES;
-    PeerMessage.Read read = new PeerMessage.Read(transfer, wanted.element(), nextOffset, length);
+    boolean packed = heedsReads && pace.packs();
+    int length = heedsReads ? pace.chunkBytes(packed) : MOST_CHUNK_BYTES;
+    PeerMessage.Read read =
+        new PeerMessage.Read(transfer, wanted.element(), nextOffset, length, packed);
     awaited.add(read);
     toSource.accept(read);
     long left = files.get(read.file()).size() - nextOffset;
-    pace.asked((int) Math.min(length, left), now);
+    pace.asked((int) Math.min(length, left), packed, now);
     nextOffset += length;
     if (length >= left) {
       wanted.remove();

@@ -130,15 +130,13 @@ final class CheckpointSender {
                 byte[] bytes = new byte[length];
                 in.skipNBytes(read.offset());
                 new DataInputStream(in).readFully(bytes);
+                PeerMessage.Chunk chunk = PeerMessage.Chunk.of(read, bytes);
                 environment
                     .raft()
                     .execute(
                         () -> {
                           transfer.reading--;
-                          peers.send(
-                              from,
-                              new PeerMessage.Chunk(
-                                  read.transfer(), read.file(), read.offset(), bytes));
+                          peers.send(from, chunk);
                         });
               } catch (IOException e) {
                 environment.raft().execute(() -> unsound(from, read.transfer()));

@@ -17,7 +17,7 @@ final class CopyPace {
   /** A busy machine delays some probes, and a queue delays them all. */
   private static final int LATE_PROBES = 3;
 
-  /** Rates are in bytes a second. Even the least outruns a drain. */
+  /** Rates are in bytes a second on the network. Even the least outruns a drain. */
   private static final double LEAST_RATE = 8e6;
 
   private static final double FIRST_RATE = 32e6;
@@ -38,6 +38,14 @@ final class CopyPace {
   /** How much of an idle time may be made up for. Timers are no finer. */
   private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** A core compresses about twice this, to about half. */
+  private static final double PACKING_RATE = 150e6;
+
+  private static final int AVERAGED_CHUNKS = 8;
+
+  /** What compression has lately left of a chunk. */
+  private double packedShare = 0.5;
+
   private double rate = FIRST_RATE;
   private double crowdedRate = Double.POSITIVE_INFINITY;
   private long quickestNanos = Long.MAX_VALUE;
@@ -54,9 +62,20 @@ final class CopyPace {
     judgedNanos = now;
   }
 
-  int chunkBytes() {
-    return Math.clamp(
-        (long) (rate * CHUNK_SECONDS), LEAST_CHUNK_BYTES, CheckpointCopy.MOST_CHUNK_BYTES);
+  /** Whether the network is slow enough for compression to save time. */
+  boolean packs() {
+    return rate < PACKING_RATE;
+  }
+
+  /** How much of a file to ask for next. */
+  int chunkBytes(boolean packed) {
+    double sent = Math.max(rate * CHUNK_SECONDS, LEAST_CHUNK_BYTES);
+    return (int) Math.min(packed ? sent / packedShare : sent, CheckpointCopy.MOST_CHUNK_BYTES);
+  }
+
+  /** A chunk that was asked for compressed has come. */
+  void unpacked(int sentBytes, int plainBytes) {
+    packedShare += ((sentBytes + 1.0) / (plainBytes + 1) - packedShare) / AVERAGED_CHUNKS;
   }
 
   /** How long it is until the next chunk may be asked for; not above 0 if it may be now. */
@@ -64,7 +83,8 @@ final class CopyPace {
     return nextNanos - now;
   }
 
-  void asked(int bytes, long now) {
+  void asked(int plainBytes, boolean packed, long now) {
+    long bytes = packed ? (long) (plainBytes * packedShare) : plainBytes;
     nextNanos = now + Math.max(waitNanos(now), -SLACK_NANOS) + (long) (bytes * 1e9 / rate);
     askedBytes += bytes;
   }

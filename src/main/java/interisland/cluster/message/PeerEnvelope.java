@@ -11,6 +11,7 @@ import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
+import interisland.cluster.peer.PeerNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -86,13 +87,15 @@ public record PeerEnvelope(
                   .u64(read.transfer())
                   .varint(read.file())
                   .varint(read.offset())
-                  .varint(read.length());
+                  .varint(read.length())
+                  .u8(bit(read.packed()));
           case PeerMessage.Chunk chunk ->
               out.u8('C')
                   .u64(chunk.transfer())
                   .varint(chunk.file())
                   .varint(chunk.offset())
-                  .sized(chunk.bytes());
+                  .sized(chunk.bytes())
+                  .varint(chunk.plainLength());
           case PeerMessage.Unsound unsound -> out.u8('U').u64(unsound.transfer());
           case PeerMessage.Change change ->
               Members.write(
@@ -149,7 +152,12 @@ public record PeerEnvelope(
       case 'O' -> offer(in.u64(), Manifest.decode(in.sized()), in);
       case 'D' -> read(in);
       case 'C' ->
-          new PeerMessage.Chunk(in.u64(), in.count(Integer.MAX_VALUE), in.varint(), in.sized());
+          new PeerMessage.Chunk(
+              in.u64(),
+              in.count(Integer.MAX_VALUE),
+              in.varint(),
+              in.sized(),
+              in.remaining() > 0 ? in.count(PeerNetwork.MAX_MESSAGE_BYTES) : 0);
       case 'U' -> new PeerMessage.Unsound(in.u64());
       case 'M' ->
           new PeerMessage.Change(in.u64(), Members.readAll(in), Members.read(in), in.u8() != 0);
@@ -248,7 +256,8 @@ public record PeerEnvelope(
         in.u64(),
         in.count(Integer.MAX_VALUE),
         in.varint(),
-        in.remaining() > 0 ? in.count(Integer.MAX_VALUE) : Integer.MAX_VALUE);
+        in.remaining() > 0 ? in.count(Integer.MAX_VALUE) : Integer.MAX_VALUE,
+        in.remaining() > 0 && in.u8() != 0);
   }
 
   private static ByteWriter write(ByteWriter out, PeerMessage.Digest digest) {

@@ -1,5 +1,6 @@
 package interisland.cluster.message;
 
+import interisland.base.codec.Compression;
 import interisland.base.health.Alarms.Alarm;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
@@ -103,10 +104,30 @@ public sealed interface PeerMessage {
   /** {@code reached} is the position of the checkpoint, or of the barrier if that is later. */
   record Offer(long transfer, Manifest manifest, long reached) implements PeerMessage {}
 
-  /** Asks for at most {@code length} bytes. Version 0.6 sends and heeds no length. */
-  record Read(long transfer, int file, long offset, int length) implements PeerMessage {}
+  /**
+   * Asks for at most {@code length} bytes of a file, which may be sent compressed if {@code
+   * packed}. Version 0.6 sends and heeds neither.
+   */
+  record Read(long transfer, int file, long offset, int length, boolean packed)
+      implements PeerMessage {}
 
-  record Chunk(long transfer, int file, long offset, byte[] bytes) implements PeerMessage {
+  /** {@code plainLength} is 0 unless the bytes are compressed. */
+  record Chunk(long transfer, int file, long offset, byte[] bytes, int plainLength)
+      implements PeerMessage {
+    private static final int LEVEL = 1;
+
+    /** The answer to a read, compressed if that was asked for and helps. */
+    public static Chunk of(Read read, byte[] plain) {
+      byte[] packed = read.packed ? Compression.compress(plain, LEVEL) : plain;
+      return packed.length < plain.length
+          ? new Chunk(read.transfer, read.file, read.offset, packed, plain.length)
+          : new Chunk(read.transfer, read.file, read.offset, plain, 0);
+    }
+
+    public byte[] plain() {
+      return plainLength == 0 ? bytes : Compression.decompress(bytes, plainLength);
+    }
+
     public boolean answers(Read read) {
       return read.transfer == transfer && read.file == file && read.offset == offset;
     }

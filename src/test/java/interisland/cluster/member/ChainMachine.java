@@ -132,7 +132,8 @@ public final class ChainMachine implements ReplicatedMachine {
       try {
         Files.write(folder.resolve(FILE), saved);
         for (int i = 0; i < ballast; i++) {
-          Files.write(folder.resolve("ballast-" + i), command(i, 1000));
+          Files.write(
+              folder.resolve("ballast-" + i), Arrays.copyOf(command(i, 500), 500 << (i % 10)));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

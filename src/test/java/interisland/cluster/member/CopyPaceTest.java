@@ -1,10 +1,12 @@
 package interisland.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,6 +14,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CopyPaceTest {
   private static final long MS = 1_000_000;
   private static final long SECONDS = 20;
+
+  @Test
+  void onlyASlowCopyIsCompressedAndItsPaceCountsWhatIsSent() {
+    CopyPace pace = new CopyPace(0);
+    assertThat(pace.packs()).isTrue();
+    for (int chunk = 0; chunk < 100; chunk++) {
+      pace.unpacked(25_000, 100_000);
+    }
+    pace.asked(128_000, true, 0);
+    assertThat(pace.waitNanos(0)).isCloseTo(MS, withinPercentage(1));
+    for (int probe = 0; probe < 10; probe++) {
+      pace.probed(MS, 0);
+    }
+    assertThat(pace.packs()).isFalse();
+  }
 
   /** {@code noisy} is the share of the probes that a busy machine delays besides. */
   @ParameterizedTest
@@ -37,8 +54,8 @@ class CopyPaceTest {
         pace.probed(now - probeSent, now);
       }
       while (arrivals.size() < CheckpointCopy.WINDOW_CHUNKS && pace.waitNanos(now) <= 0) {
-        int chunk = pace.chunkBytes();
-        pace.asked(chunk, now);
+        int chunk = pace.chunkBytes(false);
+        pace.asked(chunk, false, now);
         idleAt = Math.max(now, idleAt) + (long) (chunk * 1e9 / linkRate);
         arrivals.add(idleAt + MS);
         bytes += chunk;

@@ -75,8 +75,8 @@ class PeerEnvelopeTest {
           new PeerMessage.Fetch(-1, PeerMessage.Want.BARRIER),
           new PeerMessage.Offer(
               4, new Manifest(1, MARK, List.of(new Manifest.File("store/a", 5, -6))), 77),
-          new PeerMessage.Read(1, 2, 3, 4),
-          new PeerMessage.Chunk(1, 2, 3, new byte[] {4}),
+          new PeerMessage.Read(1, 2, 3, 4, true),
+          new PeerMessage.Chunk(1, 2, 3, new byte[] {4}, 9),
           new PeerMessage.WantEffects(5, true),
           new PeerMessage.EffectFrames(5, ByteBuffer.wrap(new byte[] {1, 2})),
           new PeerMessage.Shortcut(6),
