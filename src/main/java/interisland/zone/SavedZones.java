@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 record SavedZones(Origins origins, List<Loaded> zones) {
 
   private static final int USUAL_DESCRIPTION_BYTES = 256;
-  static final int OWN_FILE_NAMES = 100_000;
   static final int OWN_FILE_ZONES = 1000;
 
   record Loaded(Description description, Contents contents, @Nullable OwnFile savedAs) {}
@@ -36,12 +35,12 @@ record SavedZones(Origins origins, List<Loaded> zones) {
 
   /** What is to be written. It keeps no snapshot of a large zone. */
   private record Unsaved(ByteWriter top, List<TableZone> small, List<Large> large) {
-    static Unsaved take(Supplier<TableZones> source) {
+    static Unsaved take(Supplier<TableZones> source, long largeNames) {
       TableZones zones = source.get();
       List<TableZone> small = new ArrayList<>();
       List<Large> large = new ArrayList<>();
       for (TableZone zone : zones.zones()) {
-        if (isLarge(zone)) {
+        if (zone.size() >= largeNames) {
           large.add(new Large(describe(zone), new HeldShards(zone.table())));
         } else {
           small.add(zone);
@@ -52,8 +51,9 @@ record SavedZones(Origins origins, List<Loaded> zones) {
   }
 
   /** The source is asked once, and should then let go of its snapshot. */
-  static void write(Supplier<TableZones> source, Path file, @Nullable Path previous) {
-    Unsaved zones = Unsaved.take(source);
+  static void write(
+      Supplier<TableZones> source, long largeNames, Path file, @Nullable Path previous) {
+    Unsaved zones = Unsaved.take(source, largeNames);
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
         ZoneFrames.Writer out = new ZoneFrames.Writer(channel, ZoneFrames.VERSION, _ -> {})) {
       boolean apart = zones.small().size() >= OWN_FILE_ZONES;
@@ -77,10 +77,6 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     } finally {
       zones.large().forEach(zone -> zone.table().close());
     }
-  }
-
-  private static boolean isLarge(TableZone zone) {
-    return zone.size() >= OWN_FILE_NAMES;
   }
 
   private static OwnFile saveTogether(List<TableZone> small, Path main, @Nullable Path previous)

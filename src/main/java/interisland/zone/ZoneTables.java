@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * object depends only on the calls made, never on how the tables happen to be packed.
  */
 public final class ZoneTables implements ZoneEditor {
+  /** From this many names on, a zone is too large to be written or kept whole without need. */
+  public static final int LARGE_NAMES = 100_000;
+
   /** A zone as it will be in the next snapshot. */
   private static final class Held {
     final Contents contents;
@@ -56,6 +59,7 @@ public final class ZoneTables implements ZoneEditor {
     }
   }
 
+  private final long largeNames;
   private final Map<Name, Held> held = new HashMap<>();
 
   /** The zones that differ from the last snapshot, and whether the listener is to hear of each. */
@@ -76,7 +80,14 @@ public final class ZoneTables implements ZoneEditor {
   private @Nullable TableZones snapshot;
   private Runnable requireOwner = () -> {};
 
-  public ZoneTables() {}
+  public ZoneTables() {
+    this(LARGE_NAMES);
+  }
+
+  /** A zone of {@code largeNames} or more is saved by its changes. */
+  public ZoneTables(long largeNames) {
+    this.largeNames = largeNames;
+  }
 
   /** The off-heap memory of every zone table in this process, that of old snapshots included. */
   public static long offHeapBytes() {
@@ -313,7 +324,7 @@ public final class ZoneTables implements ZoneEditor {
   @Override
   public Runnable save(Path file, @Nullable Path previous) {
     List<TableZones> unsaved = new ArrayList<>(List.of(freeze()));
-    return () -> SavedZones.write(unsaved::removeFirst, file, previous);
+    return () -> SavedZones.write(unsaved::removeFirst, largeNames, file, previous);
   }
 
   /** Throws if the bytes of a file that {@link #save} wrote are damaged. */

@@ -65,9 +65,9 @@ final class Layout {
         workload.pick(
             List.of(
                 CheckpointPolicy.DEFAULT,
-                new CheckpointPolicy(4 << 10, 1000, 0),
+                new CheckpointPolicy(4 << 10, 1000, 0, 1),
                 new CheckpointPolicy(16 << 10, 1000, 16 << 10),
-                new CheckpointPolicy(8 << 10, 1000, 1 << 20))));
+                new CheckpointPolicy(8 << 10, 1000, 1 << 20, 10))));
     drawIslands();
     if (fanned) {
       drawFan();

@@ -31,8 +31,8 @@ import org.xbill.DNS.Type;
 
 class LargeZoneFilesTest {
   private static final Name APEX = Name.of("earth.");
-  private static final Name LAST = Name.of(SavedZones.OWN_FILE_NAMES + ".earth.");
   private static final ZoneInfo INFO = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
+  private static final Name LAST = Name.of(ZoneTables.LARGE_NAMES + ".earth.");
   private static final Head HEAD = new Head(1, 2, new byte[] {3}, new byte[] {4});
 
   @TempDir private Path files;
@@ -43,7 +43,7 @@ class LargeZoneFilesTest {
     ZoneEditor.Builder builder = tables.newBuilder(APEX);
     builder.add(new Rr(APEX, Type.SOA, 60, new byte[22]));
     builder.add(new Rr(APEX, Type.NS, 60, Name.of("ns.luna.").wire()));
-    for (int i = 1; i <= SavedZones.OWN_FILE_NAMES; i++) {
+    for (int i = 1; i <= ZoneTables.LARGE_NAMES; i++) {
       builder.add(address(Name.of(i + ".earth."), 1));
     }
     tables.install(builder.finish(), INFO, HEAD);
@@ -103,7 +103,7 @@ class LargeZoneFilesTest {
     }
     first.release();
     assertThat(kept).startsWith(true, false);
-    assertThat(read.size()).isEqualTo(SavedZones.OWN_FILE_NAMES + 1);
+    assertThat(read.size()).isEqualTo(ZoneTables.LARGE_NAMES + 1);
   }
 
   @Test

@@ -1,17 +1,25 @@
 package interisland.cluster.folder;
 
+import interisland.zone.ZoneTables;
+
 /**
  * When a node writes a checkpoint: once the log since the last has this many bytes, or a start
  * would need about {@link #replayNanos} to get through it.
  *
  * @param replayMs the least that {@link #replayNanos} gives
  * @param keptLogBytes how much older log to keep for a peer that comes back
+ * @param largeZoneNames a zone of this many names is saved by its changes
  */
-public record CheckpointPolicy(long logBytes, long replayMs, long keptLogBytes) {
+public record CheckpointPolicy(
+    long logBytes, long replayMs, long keptLogBytes, long largeZoneNames) {
   public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 200, 128 << 20);
 
   private static final int REPLAY_NANOS_A_BYTE = 7;
   private static final long MAX_REPLAY_NANOS = 4_000_000_000L;
+
+  public CheckpointPolicy(long logBytes, long replayMs, long keptLogBytes) {
+    this(logBytes, replayMs, keptLogBytes, ZoneTables.LARGE_NAMES);
+  }
 
   /**
    * How much redoing is worth a checkpoint that writes this many bytes. It grows with them, so that

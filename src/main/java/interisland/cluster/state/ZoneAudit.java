@@ -4,6 +4,7 @@ import interisland.base.health.AlarmKind;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.zone.Zone;
+import interisland.zone.ZoneTables;
 import interisland.zone.Zones;
 import interisland.zone.journal.DigestCheck;
 import java.util.ArrayList;
@@ -43,11 +44,6 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
   /** Edits may never end, so a check waits only about as long as replacing every name takes. */
   private static final long MOST_WAIT_NANOS_A_NAME = 50_000;
 
-  /**
-   * A smaller zone is kept whole until the check ends, which is cheaper than keeping its shards.
-   */
-  private static final long LARGE_NAMES = 100_000;
-
   /** One zone's part in a check. It keeps no view, and must be closed. */
   private record Check(Name apex, boolean wasUnsound, BooleanSupplier passes, Runnable close) {
     static Check of(Zone zone) {
@@ -55,7 +51,8 @@ public final class ZoneAudit implements StateModule<ZoneAudit.Finding> {
       if (!zone.whole()) {
         return new Check(zone.apex(), unsound, () -> true, () -> {});
       }
-      if (zone.size() < LARGE_NAMES) {
+      if (zone.size() < ZoneTables.LARGE_NAMES) {
+        // Keeping such a zone until the check ends is cheaper than listing its shards.
         return new Check(zone.apex(), unsound, () -> fits(zone), () -> {});
       }
       DigestCheck large = new DigestCheck(zone);

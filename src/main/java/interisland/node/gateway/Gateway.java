@@ -106,7 +106,7 @@ public final class Gateway {
         new IslandState(
             identity.island(),
             cluster.store(),
-            new ZoneTables(),
+            new ZoneTables(checkpoints.largeZoneNames()),
             cluster,
             borrowed,
             fence::publish);
