@@ -127,6 +127,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [real-histories](real-histories.md) | link bytes for real and lifelike zones |
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
+| [checkpoints-by-change](checkpoints-by-change.md) | a large zone is saved by its changes, a range at a time; lulls; the audit in a drain |
+| [paced-refills](paced-refills.md) | a refill keeps the network's queue short, comes from a follower, and resumes |
 | [cost-of-an-edit](cost-of-an-edit.md) | history written once, rarer checkpoints, and what an edit still costs |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
 | [moving-zones](moving-zones.md) | moving a zone, and stopping one that fails |

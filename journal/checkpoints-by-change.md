@@ -73,4 +73,4 @@ An island may never be that calm, so it waits at most 50 µs for each name, whic
 ## Tests
 
 `ZoneRangesTest` loads every save and compares it, while saves fail, go uncounted or run beside edits, revisions are dropped and files are damaged. `LargeZoneOf06IT` opens a base and a delta that 0.6 wrote.
-The simulation's zones are too small to have ranges. It does draw the schedule.
+Half of the simulation's federations treat zones of 1 or of 10 names as large, so its crashes, refills, restores and salvages meet these files. Those zones have one range each.

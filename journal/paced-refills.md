@@ -33,6 +33,13 @@ So it costs time where the copier's own cores are the queue, as in a process tha
 
 The rate never falls below 8 MB/s, so that a noisy machine is still refilled. On a slower network the copy fills the queue as before.
 
+## Compression
+
+A checkpoint after a drain has more bytes than it had, with its changes. In chunks of 64 KiB, zstd's level 1 shrinks the worst day's ranges 1.7 times, its changes 1.8 times and its history 2.6 times, at 200 to 270 MB/s on a crowded core.
+`--fast=3` was half as fast again, and gave 1.5 to 2.1. The copier asks for level 1 while its pace is under 150 MB/s, and the pace counts what is sent. On a faster network the cores would be the limit.
+
+The copy at 200 Mbit/s then took 1.5 s, with no lookup over 20 ms. That zone shrinks more than the worst day's. At 800 Mbit/s it took 1.2 s, and with no limit 0.8 and 0.9.
+
 ## The source
 
 A checkpoint of over 32 MiB comes from a follower that has caught up, doubts nothing and has room. A smaller one is over before it matters, and stays with the leader.
