@@ -1405,6 +1405,8 @@ components:
       properties:
         from: {type: string}
         to: {type: string}
+        via: {type: string}
+        backup: {type: boolean}
         start: {type: string}
         end: {type: string}
         bits_per_s: {type: integer}

@@ -3,7 +3,7 @@ package interisland.node;
 import interisland.dtn.directory.AddressBook;
 import interisland.node.config.Addresses;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ final class NeighbourAddresses {
   void use(Map<String, List<InetSocketAddress>> next) {
     configured = next;
     booked = book.all();
-    Map<String, List<InetSocketAddress>> all = new HashMap<>();
+    Map<String, List<InetSocketAddress>> all = new LinkedHashMap<>();
     booked.forEach((party, texts) -> all.put(party, texts.stream().map(Addresses::parse).toList()));
     all.putAll(configured);
     user.accept(all);

@@ -3,6 +3,7 @@ package interisland.simulation;
 import interisland.cluster.folder.CheckpointPolicy;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Noise;
 import interisland.node.config.Scenario.NoisyContact;
@@ -86,6 +87,15 @@ public final class Blueprint {
     contacts
         .subList(contacts.size() - 2, contacts.size())
         .replaceAll(each -> new NoisyContact(each.contact().capped(bytesPerDay), each.noise()));
+    return this;
+  }
+
+  /** Names the link that was added last, which is one of several between its ends. */
+  public Blueprint via(String name, boolean backup) {
+    Channel channel = new Channel(name, backup, null);
+    contacts
+        .subList(contacts.size() - 2, contacts.size())
+        .replaceAll(each -> new NoisyContact(each.contact().on(channel), each.noise()));
     return this;
   }
 

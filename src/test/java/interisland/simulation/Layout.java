@@ -232,14 +232,19 @@ final class Layout {
                 fades(new SplittableRandom(every)),
                 Modem.AS_PLANNED);
     long bitsPerSecond = (long) (random.nextInt(500_000, 3_000_000) / blueprint.speed);
+    long delayMs = random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900);
     blueprint.link(
         one,
         other,
         hours,
         bitsPerSecond,
-        random.nextBoolean() ? missionMs(1, 20) : missionMs(100, 900),
+        delayMs,
         noise.through(modem(new SplittableRandom(every + 1), bitsPerSecond)));
     blueprint.capped(cap(new SplittableRandom(every + 2), bitsPerSecond));
+    if (!tightCaps && new SplittableRandom(every + 3).nextInt(6) == 0) {
+      blueprint.via("wide", false);
+      blueprint.link(one, other, hours, bitsPerSecond / 2, delayMs, Noise.NONE).via("thin", true);
+    }
   }
 
   /** Unless caps are tight, one link in five has one, of all that it could carry. */

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.dtn.link.wire.ConvergenceLayer;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Plan;
 import interisland.node.config.Scenario.NoisyContact;
 import interisland.tools.emulator.LinkModel;
@@ -26,6 +27,7 @@ public final class Space {
   public static final class Direction {
     final String from;
     final String to;
+    final String via;
     final List<NoisyContact> contacts = new ArrayList<>();
     final Caps caps = new Caps();
     private LinkModel model;
@@ -47,7 +49,8 @@ public final class Space {
 
     private Direction(String from, String to, RandomGenerator random) {
       this.from = from;
-      this.to = to;
+      this.to = Channel.partyOf(to);
+      via = to.substring(Math.min(to.length(), this.to.length() + 1));
       model = new LinkModel(contacts, List.of(), List.of(), random);
     }
 
@@ -87,7 +90,9 @@ public final class Space {
   /** Adds contacts to what physics allows. The parties' plans do not change. */
   public void open(List<NoisyContact> contacts) {
     for (NoisyContact noisy : contacts) {
-      Direction direction = direction(noisy.contact().from(), noisy.contact().to());
+      Direction direction =
+          direction(
+              noisy.contact().from(), Channel.key(noisy.contact().to(), noisy.contact().via()));
       direction.contacts.add(noisy);
       direction.model =
           new LinkModel(direction.contacts, List.of(), List.of(), world.random.split());
@@ -159,6 +164,11 @@ public final class Space {
       }
 
       @Override
+      public String linkTo(String party, String via) {
+        return Channel.key(party, via);
+      }
+
+      @Override
       public void search(String to, byte[] probe, BooleanSupplier paid) {
         if (alive.getAsBoolean() && paid.getAsBoolean()) {
           carry(direction(from, to), receiver, ++direction(from, to).searched, probe);
@@ -198,7 +208,7 @@ public final class Space {
     Runnable arrive =
         () -> {
           lastArrival.put(direction.to, world.now());
-          direction(direction.to, direction.from).aim = sender;
+          direction(direction.to, Channel.key(direction.from, direction.via)).aim = sender;
           if (!direction.ignored.test(datagram)) {
             requireNonNull(stations.get(direction.to)).receive(aim, datagram);
           }

@@ -119,6 +119,9 @@ public enum AlarmKind {
   LINK_CAPPED(
       "A contact's `max_bytes_per_day` holds back messages. The alarm says which",
       "Wait, raise the cap, or replicate less over that link"),
+  LINK_DOWN(
+      "One of several links to a neighbour answers no probes. Another is used, if one works",
+      "Check that link's modem, and its addresses at both ends"),
   LINK_LOSSY(
       "The link to a neighbour carries under half of the plan's rate, or over half of 2,048 packets to it were lost, with hundreds still to be"
           + " delivered. It clears with a better sample, or once little is left and most packets"

@@ -26,6 +26,7 @@ import interisland.dtn.link.pacing.Batcher;
 import interisland.dtn.link.pacing.Budget;
 import interisland.dtn.link.pacing.Pacer;
 import interisland.dtn.link.pacing.Rations;
+import interisland.dtn.link.routing.LinkChoice;
 import interisland.dtn.link.routing.Outages;
 import interisland.dtn.link.routing.Timing;
 import interisland.dtn.link.routing.Topology;
@@ -33,6 +34,7 @@ import interisland.dtn.link.routing.Ways;
 import interisland.dtn.link.wire.ConvergenceLayer;
 import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
 import interisland.dtn.link.wire.Overhead;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Leg;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
@@ -53,6 +55,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -130,6 +133,7 @@ public final class Link {
   private final CodingMemory memory =
       new CodingMemory(
           HeapBudget.PROCESS, () -> neighbours.values().stream().flatMap(Neighbour::sessions));
+  private final LinkChoice choice;
   private final Agenda agenda = new Agenda();
   private final Hearsay hearsay = new Hearsay();
   private final OwnFault ownFault = new OwnFault();
@@ -146,6 +150,10 @@ public final class Link {
   private List<String> reportedSilent = List.of();
   private String lastTidied = "";
   private boolean leading;
+
+  /** Whether a link that has failed is left out of the topology's plan. */
+  private boolean avoiding;
+
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
@@ -161,6 +169,7 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages, rations);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
+    this.choice = new LinkChoice(topology, node.clock(), node.alarms(), new Echoes());
     node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
     node.wire()
         .challengeWith((party, challenge) -> forConnection(party, new Frame.Check(challenge)));
@@ -174,14 +183,23 @@ public final class Link {
     node.loop()
         .execute(
             () -> {
-              topology = next;
               rations.forgetHeard(); // the new plan may have lifted them
-              for (Neighbour neighbour : neighbours.values()) {
-                neighbour.timing = new Timing(next, neighbour.name, node.clock(), neighbour.ways);
-                neighbour.sender.planChanged();
-              }
-              activateAll();
+              choice.use(next);
+              replan();
             });
+  }
+
+  private void replan() {
+    topology = choice.usable();
+    if (avoiding || choice.avoidsAny()) {
+      backlog.use(topology);
+    }
+    avoiding = choice.avoidsAny();
+    for (Neighbour neighbour : neighbours.values()) {
+      neighbour.timing = new Timing(topology, neighbour.name, node.clock(), neighbour.ways);
+      neighbour.sender.planChanged();
+    }
+    activateAll();
   }
 
   /** Starts sending, from where the custody says that the last sender was. Any thread may call. */
@@ -218,6 +236,10 @@ public final class Link {
         .execute(
             () -> {
               leading = false;
+              choice.forget();
+              if (avoiding) {
+                replan();
+              }
               batchers.clear();
               pacers.values().forEach(Pacer::dropHeld);
               ownFault.dismissAll();
@@ -331,7 +353,7 @@ public final class Link {
   private void aimElsewhere(Neighbour neighbour, long roundTripMs, long now) {
     Window window = neighbour.timing.window(now).orElse(null);
     if (window != null && neighbour.isAimedBlind() && neighbour.aim.moveOn(roundTripMs, now)) {
-      node.wire().silent(window.to());
+      node.wire().silent(wireName(window));
     }
   }
 
@@ -363,6 +385,12 @@ public final class Link {
     } else {
       hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
       tryForLeader(neighbour, now);
+    }
+    if (opened.frame() instanceof Frame.Echo echo && choice.knows(neighbour.name, echo.via())) {
+      node.wire().cameBy(echo.via(), true);
+    } else if (!neighbour.via.isEmpty()
+        && neighbour.timing.window(now).filter(used -> used.channel().backup()).isPresent()) {
+      node.wire().cameBy(neighbour.via, false); // a NAT may have moved it
     }
     long confirmed = neighbour.sender.confirmed();
     take(neighbour, opened.frame(), opened.tag(), datagram.length, now);
@@ -413,7 +441,7 @@ public final class Link {
         && Pacer.isUsable(window, now, node.clock().speed())
         && ownFault.takeTrial(neighbour.name, window, now)) {
       forConnection(neighbour.name, OwnFault.TRIAL)
-          .forEach(datagram -> node.wire().answer(window.to(), datagram));
+          .forEach(datagram -> node.wire().answer(wireName(window), datagram));
     }
   }
 
@@ -424,7 +452,7 @@ public final class Link {
   /** See {@link OwnFault}. */
   private boolean isWitness(String party) {
     return topology.knows(party)
-        && node.wire().hasLearntAddress(party)
+        && node.wire().hasLearntAddress(node.wire().linkTo(party, ""))
         && !neighbour(party).sender.isSilent();
   }
 
@@ -455,6 +483,8 @@ public final class Link {
           .name(via)
           .filter(_ -> now < until && (run == 0 || run != unlessRun))
           .ifPresent(party -> answerOutsidePlan(neighbour, party, now));
+    } else if (frame instanceof Frame.Echo echo && leading) {
+      choice.heard(neighbour.name, echo);
     } else if (frame instanceof Frame.Ration(long destination, long forMs)) {
       topology
           .name(destination)
@@ -515,7 +545,7 @@ public final class Link {
 
   private void activateAll() {
     topology.routes().plan().neighbours(topology.self()).stream()
-        .filter(name -> node.wire().needsKeepalives(name) && topology.knows(name))
+        .filter(name -> needsKeepalives(name) && topology.knows(name))
         .forEach(name -> untidy.add(neighbour(name)));
     neighbours.values().stream().filter(Neighbour::hasWork).forEach(each -> activate(each, 0));
     tickIn(0);
@@ -627,6 +657,7 @@ public final class Link {
   private boolean prepare(Neighbour neighbour, long now) {
     untidy.add(neighbour);
     neighbour.sender.leaveFailedWay(neighbour.timing, now);
+    neighbour.timing.window(now).ifPresent(window -> noteLink(neighbour, window));
     neighbour
         .timing
         .window(now)
@@ -638,8 +669,8 @@ public final class Link {
       neighbour
           .timing
           .window(now)
-          .map(Window::to)
-          .filter(party -> party.equals(neighbour.name) || !carriesForOthers(party, now))
+          .filter(used -> used.to().equals(neighbour.name) || !carriesForOthers(used.to(), now))
+          .map(this::wireName)
           .ifPresent(node.wire()::silent);
     }
     waiting.forEach(lane -> tellOfCap(neighbour, lane, now));
@@ -648,6 +679,30 @@ public final class Link {
       envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
     }
     return known;
+  }
+
+  private void noteLink(Neighbour neighbour, Window window) {
+    if (!window.channel().via().equals(neighbour.via)) {
+      if (choice.avoids(neighbour.name, neighbour.via)) {
+        neighbour.sender.startAfresh();
+      }
+      neighbour.sender.rate.forget();
+      neighbour.via = window.channel().via();
+    }
+  }
+
+  /** What the wire calls the far end of a contact. */
+  private String wireName(Window window) {
+    return node.wire().linkTo(window.to(), window.channel().via());
+  }
+
+  private boolean needsKeepalives(String party) {
+    Neighbour known = neighbours.get(party);
+    return node.wire().needsKeepalives(node.wire().linkTo(party, known == null ? "" : known.via));
+  }
+
+  private Pacer pacer(Window window) {
+    return pacers.computeIfAbsent(window.link(), _ -> new Pacer());
   }
 
   /**
@@ -688,23 +743,49 @@ public final class Link {
   /** Sends a small frame by a way that is not in use, if its contact and cap allow that now. */
   private void sendAside(Neighbour neighbour, Route way, Frame frame, long now) {
     Window window = topology.firstWindow(way).orElse(null);
-    if (window == null
-        || !leading
+    if (window != null
+        && neighbour.timing.window(now).filter(used -> used.to().equals(window.to())).isEmpty()) {
+      var _ = sendAside(neighbour, window, frame, now);
+    }
+  }
+
+  /** Returns whether the contact's times, and the record of its cap, allowed that. */
+  private boolean sendAside(Neighbour neighbour, Window window, Frame frame, long now) {
+    if (!leading
         || !topology.knows(neighbour.name)
-        || neighbour.timing.window(now).filter(used -> used.to().equals(window.to())).isPresent()
         || !Pacer.isUsable(window, now, node.clock().speed())
         || (window.isCapped() && !budget(window).isRecorded(window, now))) {
-      return;
+      return false;
     }
     byte[] bundle =
         bundle(neighbour, neighbour.voices(topology.keyring(), frame).getFirst(), frame, now);
-    pacers.computeIfAbsent(window.to(), _ -> new Pacer()).sent(window, bundle.length);
-    node.wire().sendPaid(window.to(), bundle, true, () -> pay(window, bundle.length, now));
+    pacer(window).sent(window, bundle.length);
+    BooleanSupplier paid = () -> pay(window, bundle.length, now);
+    if (frame instanceof Frame.Echo echo && !echo.answer()) {
+      node.wire().search(wireName(window), bundle, paid);
+    } else {
+      node.wire().sendPaid(wireName(window), bundle, true, paid);
+    }
+    return true;
+  }
+
+  private final class Echoes implements LinkChoice.Outlet {
+    @Override
+    public boolean send(Window window, Frame.Echo echo) {
+      long now = node.clock().now();
+      return !(window.isCapped() && budget(window).leave(window, now) == Budget.Leave.NOTHING)
+          && sendAside(neighbour(window.to()), window, echo, now);
+    }
+
+    @Override
+    public boolean isListed(Window window) {
+      return node.wire().needsKeepalives(wireName(window));
+    }
   }
 
   /** However many neighbours are silent, together they get about 200 visits a second. */
   private void planVisit(Neighbour neighbour, long real, long waitMs) {
-    Pacer pacer = pacers.get(neighbour.name);
+    Pacer pacer = pacers.get(Channel.key(neighbour.name, neighbour.via));
     if (neighbour.hasWork() || (pacer != null && pacer.isHolding())) {
       boolean rests =
           waitMs >= POLL_MS
@@ -726,7 +807,7 @@ public final class Link {
       return BUSY_POLL_MS;
     }
     double speed = node.clock().speed();
-    Pacer pacer = pacers.computeIfAbsent(window.to(), _ -> new Pacer());
+    Pacer pacer = pacer(window);
     pacer.setFragmentBytes(neighbour.fragmentBytes(now));
     double wait = pacer.readyAt(window, now, speed) - now;
     boolean shared = !window.to().equals(neighbour.name) && window.isOpen(now);
@@ -752,7 +833,9 @@ public final class Link {
       release(pacer, window, now);
       return 0;
     }
-    Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : node.wire().spareShare());
+    double spareShare =
+        Objects.requireNonNullElse(window.channel().spareShare(), node.wire().spareShare());
+    Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : spareShare);
     if (frame == null && leave == Budget.Leave.URGENT && !neighbour.isExchanging()) {
       return CAPPED_POLL_MS;
     }
@@ -802,7 +885,7 @@ public final class Link {
   /** Chooses which of a party's addresses get the datagrams of a frame. */
   private Pacer.Outlet outlet(
       Neighbour neighbour, Frame frame, Pacer pacer, Window window, long now) {
-    String to = window.to();
+    String to = wireName(window);
     ConvergenceLayer wire = node.wire();
     if (neighbour.isSoughtBy(frame)) {
       return (datagram, paid) -> wire.search(to, datagram, paid);
@@ -865,7 +948,7 @@ public final class Link {
   }
 
   private Budget budget(Window window) {
-    Budget budget = budgets.computeIfAbsent(window.to(), party -> new Budget(party, custody));
+    Budget budget = budgets.computeIfAbsent(window.link(), link -> new Budget(link, custody));
     spent.add(budget);
     return budget;
   }
@@ -878,7 +961,7 @@ public final class Link {
         && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
       run = run == 0 ? node.random().nextInt() | 1 : run;
       datagrams(neighbour, new Frame.Acceptance(run), now)
-          .forEach(datagram -> node.wire().answer(via, datagram));
+          .forEach(datagram -> node.wire().answer(node.wire().linkTo(via, ""), datagram));
     }
   }
 
@@ -939,6 +1022,9 @@ public final class Link {
     }
     untidy.clear();
     if (leading) {
+      if (choice.passTime(now)) {
+        replan();
+      }
       reportProgress();
       backlog.retryUnrouted();
       tickIn(0);
@@ -946,12 +1032,12 @@ public final class Link {
   }
 
   private void keepAlive(Neighbour neighbour, long now) {
-    if (leading && node.wire().needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
+    if (leading && needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
       if (neighbour.checkKeepalive(now)) {
         Window window = neighbour.timing.window(now).orElseThrow();
         node.wire()
             .keepAlive(
-                neighbour.name,
+                wireName(window),
                 () -> !window.isCapped() || budget(window).spendOnKeepalive(window, now));
       } else if (neighbour.keepalive.owesHail()) {
         activate(neighbour, 0);

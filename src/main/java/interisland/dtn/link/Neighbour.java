@@ -37,6 +37,10 @@ final class Neighbour {
 
   final Ways ways = new Ways();
   final BlindAim aim = new BlindAim();
+
+  /** The link that was last sent by, if there are several. */
+  String via = "";
+
   HopSender sender;
   Timing timing;
   private final Outages outages;
@@ -95,7 +99,7 @@ final class Neighbour {
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
       case Frame.Acceptance(int run) -> sender.accepted(run, timing, now);
-      case Frame.Ration _ -> {} // it concerns the link's routes
+      case Frame.Ration _, Frame.Echo _ -> {} // these concern the link's routes
       case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
       case Frame.SizeAnswer answer when answer.equals(OwnFault.TRIAL_ANSWER) -> {}

@@ -133,6 +133,16 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   @Override
+  public String linkTo(String party, String via) {
+    return peers.containsKey(party) ? party : datagrams.linkTo(party, via);
+  }
+
+  @Override
+  public void cameBy(String via, boolean sure) {
+    datagrams.cameBy(via, sure);
+  }
+
+  @Override
   public void send(String party, byte[] bundle) {
     if (peers.containsKey(party)) {
       firstSession(party).ifPresent(session -> session.send(bundle));

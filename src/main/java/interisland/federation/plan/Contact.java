@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A one-way chance to send. Times are the sender's, in mission milliseconds.
@@ -17,6 +18,7 @@ import java.util.Optional;
  * @param endDelayMs the light time at its end; between them it changes evenly, in every repeat
  * @param untilMs no repeat starts at or after this time; {@link #FOR_EVER} if they never stop
  * @param maxBytesPerDay the most that may be sent in any 24 hours, with IP and UDP headers, or 0
+ * @param channel null for {@link Channel#ONLY}, so that such a contact is stored as it always was
  */
 public record Contact(
     String from,
@@ -29,7 +31,8 @@ public record Contact(
     long endDelayMs,
     long untilMs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long maxBytesPerDay) {
+        long maxBytesPerDay,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Channel channel) {
   public static final long FOR_EVER = Long.MAX_VALUE;
   public static final long MAX_BITS_PER_SECOND = 1_000_000_000_000L;
 
@@ -47,6 +50,7 @@ public record Contact(
   public Contact {
     from = from.intern();
     to = to.intern();
+    channel = Channel.ONLY.equals(channel) ? null : channel;
   }
 
   /** A contact whose repeats, if it has any, never stop. */
@@ -73,13 +77,46 @@ public record Contact(
       long delayMs,
       long endDelayMs,
       long untilMs) {
-    this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, 0);
+    this(from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, 0, null);
   }
 
   /** This contact with a cap of so many bytes a day, or none for 0. */
   public Contact capped(long bytes) {
     return new Contact(
-        from, to, startMs, endMs, everyMs, bitsPerSecond, delayMs, endDelayMs, untilMs, bytes);
+        from,
+        to,
+        startMs,
+        endMs,
+        everyMs,
+        bitsPerSecond,
+        delayMs,
+        endDelayMs,
+        untilMs,
+        bytes,
+        channel);
+  }
+
+  public Contact on(Channel other) {
+    return new Contact(
+        from,
+        to,
+        startMs,
+        endMs,
+        everyMs,
+        bitsPerSecond,
+        delayMs,
+        endDelayMs,
+        untilMs,
+        maxBytesPerDay,
+        other);
+  }
+
+  public Channel channelOrOnly() {
+    return channel == null ? Channel.ONLY : channel;
+  }
+
+  public String via() {
+    return channelOrOnly().via();
   }
 
   /** Why no plan may hold this contact, or nothing. Every contact from outside must pass this. */
@@ -107,6 +144,13 @@ public record Contact(
         && (maxBytesPerDay < LEAST_BYTES_PER_DAY || maxBytesPerDay > MOST_BYTES_PER_DAY)) {
       return Optional.of("its cap must be from 8,000 to 10^15 bytes a day");
     }
+    Channel its = channelOrOnly();
+    if ((its.backup() || !via().isEmpty()) && !Channel.isName(via())) {
+      return Optional.of("`via` must name its link, in small letters, digits and hyphens");
+    }
+    if (its.spareShare() != null && !(its.spareShare() >= 0 && its.spareShare() <= 1)) {
+      return Optional.of("its spare share must be from 0 to 1");
+    }
     return Optional.empty();
   }
 
@@ -127,7 +171,8 @@ public record Contact(
                 bitsPerSecond,
                 delayMs,
                 endDelayMs,
-                maxBytesPerDay));
+                maxBytesPerDay,
+                channelOrOnly()));
   }
 
   /** What is left of this contact around an announced blackout: up to four contacts. */
@@ -163,6 +208,7 @@ public record Contact(
         delayMs,
         endDelayMs,
         until,
-        maxBytesPerDay);
+        maxBytesPerDay,
+        channel);
   }
 }

@@ -3,7 +3,9 @@ package interisland.federation.plan;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** All the contacts from one party to one neighbour. Immutable. */
@@ -39,7 +41,7 @@ final class Direction {
     }
   }
 
-  /** The open window (the fastest, if several are), or else the next to open. */
+  /** The open window (the preferred one, if several are), or else the next to open. */
   Optional<Window> window(long time) {
     Window best = null;
     long bestStart = Long.MAX_VALUE;
@@ -54,12 +56,32 @@ final class Direction {
       long start = Math.max(time, window.startMs());
       if (best == null
           || start < bestStart
-          || (start == bestStart && window.bitsPerSecond() > best.bitsPerSecond())) {
+          || (start == bestStart && Window.PREFERENCE.compare(window, best) < 0)) {
         best = window;
         bestStart = start;
       }
     }
     return Optional.ofNullable(best);
+  }
+
+  /** See {@link Plan#fault}. */
+  Optional<String> fault() {
+    if (contacts.stream().map(each -> each.via().isEmpty()).distinct().count() > 1) {
+      return Optional.of("must all have a `via`, or none");
+    }
+    if (contacts.stream().map(Contact::maxBytesPerDay).distinct().count() == 1) {
+      return Optional.empty();
+    }
+    Map<String, Window> longest = new HashMap<>();
+    for (Window next : new Plan(contacts).timeline(0, Contact.FOR_EVER, _ -> true)) {
+      Window last = longest.getOrDefault(next.link(), next);
+      if (last.endMs() > next.startMs() && last.maxBytesPerDay() != next.maxBytesPerDay()) {
+        return Optional.of(
+            "overlap, and differ in max_bytes_per_day. If they are on two links, give each its own `via`");
+      }
+      longest.put(next.link(), last.endMs() > next.endMs() ? last : next);
+    }
+    return Optional.empty();
   }
 
   /** Sends bytes that are ready at this time, over as many windows as they need. */

@@ -120,6 +120,22 @@ public final class Plan {
     return windows;
   }
 
+  /** Why the senders could not keep this plan's caps or links apart, or nothing. */
+  public Optional<String> fault() {
+    return outward.values().stream()
+        .flatMap(all -> all.values().stream())
+        .sorted(Comparator.comparing(each -> each.from + " " + each.to))
+        .flatMap(
+            each ->
+                each
+                    .fault()
+                    .map(
+                        cause ->
+                            "the contacts from %s to %s %s".formatted(each.from, each.to, cause))
+                    .stream())
+        .findFirst();
+  }
+
   /** The directions from a party to those that are not leaves. */
   List<Direction> onward(String party) {
     return onward.getOrDefault(party, List.of());

@@ -1,5 +1,7 @@
 package interisland.federation.plan;
 
+import java.util.Comparator;
+
 /** One occurrence of a contact: open from its start until just before its end. */
 public record Window(
     String from,
@@ -9,13 +11,24 @@ public record Window(
     long bitsPerSecond,
     long delayMs,
     long endDelayMs,
-    long maxBytesPerDay) {
+    long maxBytesPerDay,
+    Channel channel) {
   private static final double BIT_MILLISECONDS_PER_BYTE = 8000;
 
   /** A heartbeat of 300 bytes each minute takes a quarter of this many bytes a day. */
   private static final long AMPLE_BYTES_PER_DAY = 4 * 300 * 1440;
 
   private static final long MINUTE_MS = 60_000;
+
+  /** Of windows that are open together, the first in this order is used. */
+  public static final Comparator<Window> PREFERENCE =
+      Comparator.<Window, Boolean>comparing(window -> window.channel.backup())
+          .thenComparingLong(window -> -window.bitsPerSecond);
+
+  /** See {@link Channel#key}. */
+  public String link() {
+    return Channel.key(to, channel.via());
+  }
 
   public boolean isCapped() {
     return maxBytesPerDay > 0;
@@ -60,11 +73,12 @@ public record Window(
   /** This window at another rate. */
   public Window at(long otherBitsPerSecond) {
     return new Window(
-        from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay);
+        from, to, startMs, endMs, otherBitsPerSecond, delayMs, endDelayMs, maxBytesPerDay, channel);
   }
 
   Contact part(long start, long end) {
     return new Contact(from, to, start, end, 0, bitsPerSecond, delayAt(start), delayAt(end))
-        .capped(maxBytesPerDay);
+        .capped(maxBytesPerDay)
+        .on(channel);
   }
 }

@@ -25,6 +25,8 @@ public record PlanOutlook(
   public record Opening(
       String from,
       String to,
+      String via,
+      boolean backup,
       String start,
       String end,
       long bitsPerS,
@@ -91,6 +93,8 @@ public record PlanOutlook(
                     new Opening(
                         window.from(),
                         window.to(),
+                        window.channel().via(),
+                        window.channel().backup(),
                         text(window.startMs()),
                         text(window.endMs()),
                         window.bitsPerSecond(),

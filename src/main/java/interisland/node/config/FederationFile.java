@@ -5,7 +5,9 @@ import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
+import interisland.federation.plan.Plan;
 import interisland.federation.trust.PublicPartyKey;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -88,6 +91,10 @@ public final class FederationFile {
     List<Contact> contacts = new ArrayList<>(PlanKeys.all(top, "contacts", keys::contacts));
     contacts.addAll(
         PlanKeys.all(top, "plans", section -> foreign(section, parties, warnings, named)));
+    Optional<String> fault = new Plan(contacts).fault();
+    if (fault.isPresent()) {
+      throw top.fault(fault.get());
+    }
     return Blackout.cut(contacts, PlanKeys.all(top, "blackouts", keys::blackouts));
   }
 
@@ -185,6 +192,14 @@ public final class FederationFile {
     }
     if (contact.maxBytesPerDay() != 0) {
       entry.put("max_bytes_per_day", contact.maxBytesPerDay());
+    }
+    Channel channel = contact.channelOrOnly();
+    if (!channel.via().isEmpty()) {
+      entry.put("via", channel.via());
+      entry.put("backup", channel.backup());
+    }
+    if (channel.spareShare() != null) {
+      entry.put("spare_share", channel.spareShare());
     }
     return entry;
   }

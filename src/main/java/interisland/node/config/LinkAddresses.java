@@ -1,11 +1,17 @@
 package interisland.node.config;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import interisland.dtn.tcp.TcpAddress;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpLinks;
+import interisland.federation.plan.Channel;
+import interisland.federation.plan.Contact;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,21 +25,32 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
   /**
    * Names are not checked against the file's parties, as the log may have added more since.
    *
-   * @param capped the neighbours to which a contact has a daily cap
+   * @param contacts those from this node's party
    */
-  static LinkAddresses read(Section top, Set<String> capped) {
+  static LinkAddresses read(Section top, List<Contact> contacts) {
     List<TcpAddress> listeners = new ArrayList<>();
     for (Protocol protocol : Protocol.values()) {
       top.optional("link_" + protocol.label())
           .ifPresent(value -> listeners.add(new TcpAddress(protocol, value.address())));
     }
     boolean takesCalls = listeners.stream().anyMatch(each -> each.protocol() == Protocol.TCPCL);
-    Map<String, List<InetSocketAddress>> udp = new TreeMap<>();
+    Map<String, List<Contact>> byParty = contacts.stream().collect(groupingBy(Contact::to));
+    Map<String, List<InetSocketAddress>> udp = new LinkedHashMap<>();
     Map<String, List<TcpAddress>> tcp = new TreeMap<>();
     for (Section.Value entry : top.entries("neighbours", each -> each)) {
       String party = Labels.ofEntry(entry);
+      List<Contact> its = byParty.getOrDefault(party, List.of());
+      List<String> vias = its.stream().map(Contact::via).distinct().sorted().toList();
+      if (entry.isTable()) {
+        udp.putAll(entry.table(links -> named(party, links, vias)));
+        continue;
+      }
       List<String> texts = entry.list(Section.Value::text);
-      if (texts.equals(List.of(DIALS_IN))) {
+      if (vias.size() > 1 && !texts.isEmpty()) {
+        throw entry.fault(
+            "the plan has several links to it, so give each its UDP addresses: {%s = [...]}"
+                .formatted(String.join(" = [...], ", vias)));
+      } else if (texts.equals(List.of(DIALS_IN))) {
         if (!takesCalls) {
           throw entry.fault("it can dial in only if this node has link_tcpcl");
         }
@@ -43,7 +60,7 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
       } else {
         udp.put(party, entry.list(Section.Value::address));
       }
-      if (tcp.containsKey(party) && capped.contains(party)) {
+      if (tcp.containsKey(party) && its.stream().anyMatch(each -> each.maxBytesPerDay() > 0)) {
         throw entry.fault(
             "a link with max_bytes_per_day needs UDP, since TCP's own packets cannot be counted");
       }
@@ -51,6 +68,29 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
     return new LinkAddresses(
         Collections.unmodifiableMap(udp),
         new TcpLinks(List.copyOf(listeners), Collections.unmodifiableMap(tcp)));
+  }
+
+  /** The addresses of each link to a party, by {@link Channel#key}. */
+  private static Map<String, List<InetSocketAddress>> named(
+      String party, Section links, List<String> planned) {
+    Map<String, List<InetSocketAddress>> named = new LinkedHashMap<>();
+    Set<InetSocketAddress> seen = new HashSet<>();
+    for (Section.Value link : links.each(value -> value)) {
+      List<InetSocketAddress> addresses = link.list(Section.Value::address);
+      if (!Channel.isName(link.key())) {
+        throw link.fault("a link's name has small letters, digits and hyphens");
+      } else if (!addresses.stream().allMatch(seen::add)) {
+        throw link.fault("an address is given twice, so its link could not be told");
+      }
+      named.put(Channel.key(party, link.key()), addresses);
+    }
+    for (String via : planned) {
+      if (!via.isEmpty() && !named.containsKey(Channel.key(party, via))) {
+        throw links.fault(
+            "the plan has a link `%s` to %s, but this has no list for it".formatted(via, party));
+      }
+    }
+    return named;
   }
 
   private static TcpAddress tcpAddress(String text) {

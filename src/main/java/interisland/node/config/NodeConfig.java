@@ -9,18 +9,20 @@ import interisland.base.time.SystemClock;
 import interisland.dtn.tcp.TcpLinks;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.PartyKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * One process's file, with the secrets and the federation that it names.
@@ -28,8 +30,8 @@ import java.util.stream.Collectors;
  * @param sources this file, those two, and for a gateway the plans that the federation file names
  * @param data the folder of its state, which may not exist yet
  * @param link where it listens for bundles
- * @param neighbours for each party that it reaches by UDP, its addresses, of which one at a time is
- *     sent to
+ * @param neighbours for each link by UDP, under its {@link Channel#key}, its addresses, of which
+ *     one at a time is sent to
  * @param spareShare the most of a contact's rate that spare repair may take
  * @param http where it serves HTTP, which a relay need not do
  * @param partyKeys the party's private keys, oldest first
@@ -105,10 +107,8 @@ public record NodeConfig(
         LinkAddresses.read(
             top,
             federation.contacts().stream()
-                .filter(
-                    contact -> contact.from().equals(party.name()) && contact.maxBytesPerDay() > 0)
-                .map(Contact::to)
-                .collect(Collectors.toSet()));
+                .filter(contact -> contact.from().equals(party.name()))
+                .toList());
     return new NodeConfig(
         top.file().toAbsolutePath(),
         List.copyOf(sources),
@@ -161,12 +161,15 @@ public record NodeConfig(
 
   /** The parties that the plan has this one send to, but that it has no address for. */
   public List<String> unaddressedNeighbours() {
+    Set<String> addressed = new HashSet<>(tcp.neighbours().keySet());
+    neighbours.entrySet().stream()
+        .filter(each -> !each.getValue().isEmpty())
+        .forEach(each -> addressed.add(Channel.partyOf(each.getKey())));
     return federation.contacts().stream()
         .filter(contact -> contact.from().equals(party.name()))
         .map(Contact::to)
         .distinct()
-        .filter(name -> neighbours.getOrDefault(name, List.of()).isEmpty())
-        .filter(name -> !tcp.neighbours().containsKey(name))
+        .filter(name -> !addressed.contains(name))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package interisland.node.config;
 
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
 import java.util.Collection;
 import java.util.List;
@@ -56,6 +57,11 @@ record PlanKeys(
                             (double) Contact.LEAST_BYTES_PER_DAY,
                             (double) Contact.MOST_BYTES_PER_DAY)))
             .orElse(0L);
+    Channel channel =
+        new Channel(
+            section.optional("via").map(Section.Value::text).orElse(""),
+            section.flag("backup", false),
+            section.optional("spare_share").map(value -> value.number(0, 1)).orElse(null));
     List<Contact> contacts =
         spans.stream()
             .map(
@@ -70,7 +76,8 @@ record PlanKeys(
                         delay,
                         endDelay,
                         until,
-                        cap))
+                        cap,
+                        channel))
             .toList();
     contacts
         .getFirst()

@@ -199,6 +199,9 @@ public record Scenario(
   }
 
   private static List<NoisyContact> noisy(PlanKeys plan, Section section) {
+    if (section.optional("via").isPresent()) {
+      throw section.key("via").fault("a lab has one link between two parties");
+    }
     Noise noise =
         new Noise(
             share(section, "loss"),
@@ -250,7 +253,8 @@ public record Scenario(
                     c.delayMs(),
                     c.endDelayMs(),
                     c.untilMs() == Contact.FOR_EVER ? Contact.FOR_EVER : c.untilMs() + startMs,
-                    c.maxBytesPerDay()))
+                    c.maxBytesPerDay(),
+                    c.channel()))
         .toList();
   }
 }

@@ -140,7 +140,7 @@ public final class Section {
     return invalid(file + ":" + line + ": " + cause);
   }
 
-  private <T> List<T> each(Function<Value, T> reader) {
+  <T> List<T> each(Function<Value, T> reader) {
     return table.keySet().stream().map(this::key).map(reader).toList();
   }
 

@@ -4,6 +4,7 @@ import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.base.time.SystemClock;
 import interisland.federation.Party;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
 import interisland.node.admin.DirectoryRoutes;
@@ -179,7 +180,8 @@ final class PlanCommand extends Order {
     Instant opens = Instant.parse(each.path("start").asString());
     return List.of(
         each.path("from").asString(),
-        each.path("to").asString(),
+        Channel.key(each.path("to").asString(), each.path("via").asString(""))
+            + (each.path("backup").asBoolean(false) ? " (backup)" : ""),
         seconds(opens),
         each.path("open").asBoolean() ? "open" : "in " + after(now, each.path("start")),
         after(opens, each.path("end")),

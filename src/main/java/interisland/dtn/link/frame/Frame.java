@@ -124,6 +124,9 @@ public sealed interface Frame {
   /** For so long, a cap on the way on to that node has only its share for misses left. */
   record Ration(long destination, long forMs) implements Frame {}
 
+  /** Tests one of several links to a neighbour. Its answer comes back by the same one. */
+  record Echo(String via, long sentAt, boolean answer) implements Frame {}
+
   /** Tests whether a bundle of this size gets through. The bundle is padded, and never split. */
   record SizeProbe(int bytes) implements Frame {}
 
@@ -201,6 +204,8 @@ public sealed interface Frame {
       case Acceptance(int run) -> out.u8(HEAD | 4).u8(1).u32(run);
       case Ration(long destination, long forMs) ->
           out.u8(HEAD | 15).u8(2).u64(destination).varint(forMs);
+      case Echo(String via, long sentAt, boolean answer) ->
+          out.u8(HEAD | 15).u8(answer ? 4 : 3).u64(sentAt).text(via);
       case Invitation _ -> out.u8(HEAD | 8);
       case News news -> write(news.outages(), out.u8(HEAD | 5));
       case SizeProbe probe -> out.u8(HEAD | 11).u16(probe.bytes());
@@ -294,6 +299,10 @@ public sealed interface Frame {
     return switch (kind) {
       case 0, 1 -> new Check(new Challenge(in.u64(), kind == 1));
       case 2 -> new Ration(in.u64(), Ranges.number(in));
+      case 3, 4 -> {
+        long sentAt = in.u64();
+        yield new Echo(in.text(), sentAt, kind == 4);
+      }
       default -> null;
     };
   }

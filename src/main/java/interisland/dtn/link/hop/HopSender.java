@@ -417,10 +417,15 @@ public final class HopSender implements OutboundSession.Outcomes {
     }
     searchedAt = now;
     if (timing.takeNextWay(soughtSince, now)) {
-      sessions.values().forEach(OutboundSession::giveUpAll);
-      rate.forget();
-      probeNow();
+      startAfresh();
     }
+  }
+
+  /** The way that was in use has failed, so all that is unconfirmed goes again by the next. */
+  public void startAfresh() {
+    sessions.values().forEach(OutboundSession::giveUpAll);
+    rate.forget();
+    probeNow();
   }
 
   /** Whether an answer has lately shown that our bundles reach the neighbour. */

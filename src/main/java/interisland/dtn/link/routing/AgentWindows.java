@@ -57,7 +57,8 @@ final class AgentWindows {
         contact.bitsPerSecond(),
         contact.delayAt(start),
         contact.delayAt(end),
-        contact.maxBytesPerDay());
+        contact.maxBytesPerDay(),
+        contact.channel());
   }
 
   private static Window contact(Plan plan, Hop hop) {

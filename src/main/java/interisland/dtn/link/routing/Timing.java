@@ -46,6 +46,9 @@ public final class Timing {
 
   private static final long RECHECK_MS = 60_000;
 
+  /** A better link's contact may open in the middle of this one's. */
+  private static final long RECHECK_LINKS_MS = 5000;
+
   private final Topology topology;
   private final String neighbour;
   private final MissionClock clock;
@@ -76,7 +79,7 @@ public final class Timing {
   /** The open or next contact towards the neighbour, which may end at an agent. */
   public Optional<Window> window(long now) {
     if (now < checkedAt
-        || now - checkedAt > RECHECK_MS
+        || now - checkedAt > (isOnNamedLink() ? RECHECK_LINKS_MS : RECHECK_MS)
         || window.filter(last -> now >= last.endMs()).isPresent()) {
       checkedAt = now;
       deepBytes = -1;
@@ -87,6 +90,10 @@ public final class Timing {
       roundTrip = there.map(route -> 2 * (route.arrivalMs() - route.departureMs())).orElse(0L);
     }
     return window;
+  }
+
+  private boolean isOnNamedLink() {
+    return window.isPresent() && !window.get().channel().via().isEmpty();
   }
 
   /** See {@link Ways#moveOn}. */

@@ -34,6 +34,21 @@ public interface ConvergenceLayer {
     Optional<String> receive(byte[] bundle, String address);
   }
 
+  /**
+   * What the other methods take in place of a party's name, to use one of several links to it. It
+   * is that name if this layer knows only one.
+   */
+  default String linkTo(String party, String via) {
+    return party;
+  }
+
+  /**
+   * The bundle that is being received came by this link.
+   *
+   * @param sure false if that holds only for an address that is no other link's
+   */
+  default void cameBy(String via, boolean sure) {}
+
   /** Never blocks. */
   void send(String party, byte[] datagram);
 

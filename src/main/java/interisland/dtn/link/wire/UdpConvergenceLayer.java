@@ -4,6 +4,7 @@ import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
+import interisland.federation.plan.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -17,6 +18,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -70,6 +73,14 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   /** Where the datagram that the link is reading came from. */
   private @Nullable InetSocketAddress reading;
 
+  private String readingVia = "";
+  private boolean sureOfVia;
+
+  /**
+   * For each party that has several links, their keys: the config's, and then those it has named.
+   */
+  private final Map<String, SequencedSet<String>> links = new HashMap<>();
+
   private volatile double spareShare = 1;
   private volatile Runnable refresh = () -> {};
 
@@ -78,7 +89,7 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     this.channel = channel;
     this.neighbours = neighbours;
     this.alarms = alarms;
-    neighbours.values().forEach(familiar::addAll);
+    use(neighbours);
   }
 
   public static UdpConvergenceLayer open(
@@ -111,6 +122,31 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     neighbours = addresses;
     familiar.retainAll(new HashSet<>(unlisted.values()));
     addresses.values().forEach(familiar::addAll);
+    links.clear();
+    addresses.keySet().forEach(this::noteLink);
+    unlisted.keySet().forEach(this::noteLink);
+  }
+
+  private void noteLink(String key) {
+    if (!Channel.partyOf(key).equals(key)) {
+      links.computeIfAbsent(Channel.partyOf(key), _ -> new LinkedHashSet<>()).add(key);
+    }
+  }
+
+  /** A config and a plan cannot change at one moment, so either may name links before the other. */
+  @Override
+  public String linkTo(String party, String via) {
+    SequencedSet<String> keys = links.get(party);
+    if (keys == null || !neighbours.containsKey(keys.getFirst())) {
+      return listed(party).isEmpty() ? Channel.key(party, via) : party;
+    }
+    return via.isEmpty() ? keys.getFirst() : Channel.key(party, via);
+  }
+
+  @Override
+  public void cameBy(String via, boolean sure) {
+    readingVia = via;
+    sureOfVia = sure;
   }
 
   /**
@@ -291,14 +327,34 @@ public final class UdpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
               () -> {
                 room.release(places);
                 reading = from;
+                cameBy("", false);
                 link.receive(datagram, from.getAddress().getHostAddress())
-                    .ifPresent(party -> heard(party, from));
+                    .ifPresent(party -> heardByAnyLink(party, from));
                 reading = null;
               });
         }
       } catch (IOException e) {
         LOG.debug("receiving a bundle failed", e);
       }
+    }
+  }
+
+  /** An address that is of no known link teaches none, or data could follow it past a cap. */
+  private void heardByAnyLink(String party, InetSocketAddress address) {
+    SequencedSet<String> keys = links.get(party);
+    Optional<String> known =
+        keys == null
+            ? Optional.empty()
+            : keys.stream().filter(key -> addresses(key).contains(address)).findFirst();
+    String link = linkTo(party, readingVia);
+    if (known.isPresent() && (!sureOfVia || listed(known.get()).contains(address))) {
+      heard(known.get(), address);
+    } else if (!readingVia.isEmpty()) {
+      noteLink(link);
+      heard(link, address);
+    }
+    if (linkTo(party, "").equals(party)) {
+      heard(party, address);
     }
   }
 

@@ -111,6 +111,7 @@ class CodeTest {
               Frame.Summons _,
               Frame.Acceptance _,
               Frame.Ration _,
+              Frame.Echo _,
               Frame.News _,
               Frame.Query _,
               Frame.Batch _,

@@ -1,0 +1,28 @@
+# Two links to one neighbour
+
+## The problem
+
+A ship had two modems, two addresses and two contacts, one of them capped at 100 kB a day. `check` passed. With the wide link down, 361 kB crossed the thin one under no alarm, and traffic stayed there after the wide one was back. A contact had no address, so its cap could not know its link.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Refuse overlapping contacts, and leave the failover to IP routing | The gateway would send at the wide link's rate, with no cap, into the thin one. Only those whose caps differ are now refused. |
+| Make each link a way, as a way through an agent is | Ways change only once packets have gone unanswered, and answers come back by the neighbour's own way. Both ends would hunt for each other, and an idle ship would find out with its first miss. |
+| Pass the chosen link to the routes, the timers and the backlog | Each asks the plan for a pair's window, in a dozen places. |
+| **Test each link by echoes, and take a failed one's contacts out of the plan** | Chosen. The rest of the link layer only sees another plan. The wire, the pacer and the cap are filed under party and link. |
+
+An echo names its link, and is answered by the same one. So both ends judge a link alike, even if only one direction has failed. It also tells a shore which link an unlisted address is on. An unknown address that sends anything else is taken only for the backup, and only while that is in use. Otherwise a wrong guess could send uncapped traffic through the dear link.
+
+Three lost echoes in a row would be too few: with a fifth of datagrams lost each way, one round in 21 would fail. Ten fail once in 27,000. A link returns after three answers in a row.
+
+## Cost
+
+Each switch rebuilds the routes at both ends, as a new plan does. A new leader begins with the plan's choice, so it loses half a minute if that link is down. A contact without the new fields is stored as before. A party at 0.6 ignores them, and answers no echo.
+
+A plan and a config cannot change at one moment. So plain addresses serve every link of a plan that has begun to name them, and the first named list serves a plan that names none.
+
+## Checks
+
+`TwoLinksTest` has the simulated cases, with their times, and one drawn link in six has a backup. `TwoLinksIT` runs two gateways, and lets the kernel cut and count.
