@@ -356,6 +356,18 @@ paths:
                   gone: {type: boolean, description: "The zone has moved away, and had gone from here already."}
                   given_up: {type: boolean, description: "The zone was only awaited here, so it has no serial."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/inbox:
+    get:
+      summary: List every requester's answered tickets, without records
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: "The last seq already read; 0 by default."}
+        - {name: epoch, in: query, schema: {type: integer}, description: "That of the reply which gave it. After a restore or a rollback, the list then begins at the first answer that the reader may lack."}
+        - {name: wait_s, in: query, schema: {type: number}, description: "How long to wait for an answer, up to 300."}
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {type: object, properties: {epoch: {type: integer}, answers: {type: array, items: {type: object, properties: {seq: {type: integer}, name: {type: string}, type: {type: string}}}}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/history:
     get:
       summary: Show a zone's transactions

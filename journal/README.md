@@ -94,6 +94,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [hearing-of-answers](hearing-of-answers.md) | a command that runs when tickets are answered |
 | [wanted-names](wanted-names.md) | why a wanted name is a stored wish |
 | [tickets](tickets.md) | how tickets are stored |
 | [ticket-journals](ticket-journals.md) | issuing tickets with no leader, against a second Raft group |

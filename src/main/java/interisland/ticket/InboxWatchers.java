@@ -21,6 +21,11 @@ final class InboxWatchers {
   /** How often a wait is asked whether it is still wanted. No timer outlasts it by more. */
   private static final long STEP_MS = 1000;
 
+  /** Stands for all inboxes together. */
+  static final byte[] EVERY_INBOX = {};
+
+  private static final ByteBuffer EVERY_KEY = ByteBuffer.wrap(EVERY_INBOX);
+
   private static final class Watcher {
     final CompletableFuture<Boolean> grew = new CompletableFuture<>();
   }
@@ -73,6 +78,7 @@ final class InboxWatchers {
 
   void delivered(byte[] inbox) {
     wake(ByteBuffer.wrap(inbox));
+    wake(EVERY_KEY);
   }
 
   void wakeAll() {

@@ -234,6 +234,47 @@ public final class TicketReader {
         : delivery.get();
   }
 
+  /**
+   * An answered ticket, among all of the island's.
+   *
+   * @param seq counts the island's answers from 1
+   */
+  public record Answered(long seq, Question question) {}
+
+  public record IslandPage(List<Answered> answers, long epoch) {}
+
+  /**
+   * As {@link #inbox}, for every requester. A reader whose place the island has lost, as by a
+   * restore, goes on from the last answer that both share.
+   */
+  public CompletableFuture<IslandPage> everyInbox(
+      Place place, long waitMs, BooleanSupplier wanted) {
+    long deadline = replica.loop().nanos() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    return views.read().thenComposeAsync(_ -> pollAll(place, deadline, wanted), replica.loop());
+  }
+
+  private CompletableFuture<IslandPage> pollAll(
+      Place place, long deadline, BooleanSupplier wanted) {
+    InboxEpochs epochs = tickets.epochs();
+    OptionalLong shared =
+        place.epoch.isPresent() ? epochs.shared(place.epoch.getAsLong()) : OptionalLong.empty();
+    List<Answered> answers =
+        ticketStore().answered(Math.min(place.after, shared.orElse(place.after)), MAX_PAGE).stream()
+            .map(each -> new Answered(each.place() + 1, each.question()))
+            .toList();
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - replica.loop().nanos());
+    if (answers.isEmpty() && leftMs > 0 && wanted.getAsBoolean()) {
+      return tickets
+          .watchers
+          .watch(InboxWatchers.EVERY_INBOX, leftMs, wanted)
+          .thenCompose(_ -> pollAll(place, deadline, wanted));
+    }
+    var page =
+        new IslandPage(
+            answers, answers.isEmpty() ? place.epoch.orElse(epochs.newest()) : epochs.newest());
+    return withZones(List.of()).thenApply(_ -> page); // lookups then show what answered them
+  }
+
   private InboxNumbers.History history(byte[] inbox, long size, Place place) {
     InboxEpochs epochs = tickets.epochs();
     OptionalLong answers =

@@ -9,6 +9,7 @@ import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
 import interisland.dns.Rdata;
+import interisland.dns.access.Right;
 import interisland.ticket.Question;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
@@ -67,6 +68,7 @@ public final class LookupRoutes implements RouteGroup {
     router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
     router.get("/v1/tickets/*", this::ticket);
     router.get("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
+    router.get("/v1/admin/inbox", this::everyInbox, "after", "epoch", "wait_s");
   }
 
   private void lookup(Call call) throws IOException {
@@ -140,16 +142,43 @@ public final class LookupRoutes implements RouteGroup {
     call.json(200, page.body());
   }
 
+  /** It gives no records, or a reader from the start would have old names fetched again. */
+  private void everyInbox(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    Duration wait = wait(call.parameter("wait_s").orElse("0"));
+    if (wait.isPositive()) {
+      call.requireRoomToWait();
+    }
+    TicketReader.IslandPage page =
+        call.attend(
+            wanted -> counter.everyInbox(place(call), wait.toMillis(), wanted),
+            wait.plus(Call.PATIENCE));
+    var _ = call.grant(); // the token may have been revoked during the wait
+    ObjectNode body = Json.MAPPER.createObjectNode().put("epoch", page.epoch());
+    ArrayNode answers = body.putArray("answers");
+    for (TicketReader.Answered each : page.answers()) {
+      answers
+          .addObject()
+          .put("seq", each.seq())
+          .put("name", each.question().name().toString())
+          .put("type", Rdata.typeName(each.question().type()));
+    }
+    call.json(200, body);
+  }
+
+  private static TicketReader.Place place(Call call) {
+    return new TicketReader.Place(
+        call.count("after"),
+        call.parameter("epoch").isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(call.count("epoch")));
+  }
+
   /** The blocker is the ticket that the page would begin with, if that is held back. */
   private record Page(ObjectNode body, TicketReader.@Nullable Slip blocker) {}
 
   private Page page(Call call, Duration wait) {
-    var place =
-        new TicketReader.Place(
-            call.count("after"),
-            call.parameter("epoch").isEmpty()
-                ? OptionalLong.empty()
-                : OptionalLong.of(call.count("epoch")));
+    TicketReader.Place place = place(call);
     TicketReader.InboxPage collected =
         call.attend(
             wanted -> counter.inbox(requester(call), place, wait.toMillis(), wanted),

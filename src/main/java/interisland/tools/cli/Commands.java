@@ -26,6 +26,7 @@ final class Commands {
       List.of(
           DemoCommand.class,
           LookupCommand.class,
+          InboxCommand.class,
           SendUpdatesCommand.class,
           StatusCommand.class,
           OrdersCommand.class,

@@ -27,10 +27,12 @@ final class Output {
   private boolean json;
 
   void result(Object value, Supplier<String> text) {
-    requireNonNull(spec)
-        .commandLine()
-        .getOut()
-        .println(PlainText.lines(json ? Json.MAPPER.writeValueAsString(value) : text.get()));
+    requireNonNull(spec).commandLine().getOut().println(wording(value, text));
+  }
+
+  /** What {@link #result} prints. */
+  String wording(Object value, Supplier<String> text) {
+    return PlainText.lines(json ? Json.MAPPER.writeValueAsString(value) : text.get());
   }
 
   void note(String text) {
