@@ -73,7 +73,7 @@ class TwoLinksIT {
     nft("add chain ip t sent { type filter hook output priority 0; }");
     nft("add rule ip t sent ip daddr " + THIN + " udp dport 4557 counter");
     String plan =
-        init("shore", 1, NODE, "--authority")
+        init("shore", 1, NODE, "--replicate=ship.")
             + init("ship", 2, PRIVATE, "--replicate=shore.")
             + contact("via = 'vsat'\nbits_per_s = 2000000")
             + contact(

@@ -47,7 +47,7 @@ class InboxCommandIT {
                   "--exec",
                   note,
                   "--dir",
-                  lab.folder().toString(),
+                  Path.of("target/labs/inbox-command").toString(),
                   "--island=mars")
               .redirectErrorStream(true)
               .redirectOutput(folder.resolve("log").toFile())
