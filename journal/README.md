@@ -15,6 +15,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [lookups-first](lookups-first.md) | who gets the processors when they are full |
 | [cold-start](cold-start.md) | the first second of a gateway that starts under load |
 | [two-silent-gateways](two-silent-gateways.md) | which peers a round asks, and how long queries gather |
+| [dnstap](dnstap.md) | logging lookups without slowing them, and rotation |
 | [warming-up](warming-up.md) | compiling the drain before a blackout ends |
 | [moving-whole-zones](moving-whole-zones.md) | how often a large zone is built and written, one stored upload, large sets, and listing held names |
 | [whole-zones](whole-zones.md) | the time to load, copy, transfer and restore whole zones, beside Knot |

@@ -91,6 +91,10 @@ final class NodeReport implements StatusRoutes.Extras {
     }
     metrics.histogram("dns_lookup_duration", "UDP queries, from being read.", counters.lookups);
     metrics.histogram("dns_ticket_duration", "Misses, until their tickets.", counters.tickets);
+    metrics.counter(
+        "dnstap_dropped",
+        "Lookups that could not be logged.",
+        gateway.answerer().queryLog().dropped());
     for (Counters.Event event : Counters.Event.values()) {
       metrics.counter(
           "dns_events",

@@ -113,7 +113,8 @@ class TwoLinksIT {
     String text =
         Files.readString(config(name))
             .replaceFirst("(?m)^link = .*", "link = '0.0.0.0:" + port + "'")
-            .replace("\n[neighbours]", "");
+            .replace("\n[neighbours]", "")
+            .replace(":8053", ":" + (port + 4000));
     Files.writeString(config(name), text + "\n[neighbours]\n" + neighbours);
     Shell.interisland("form", config(name)).ok();
     List<String> command = new ArrayList<>(network.inside());

@@ -291,7 +291,7 @@ public final class DatagramBatch {
     return stations[slot];
   }
 
-  char senderPort(int slot) {
+  public char senderPort(int slot) {
     return slots.get(NETWORK_PORT, slot * stride + ENVELOPE + ReturnAddress.PORT);
   }
 

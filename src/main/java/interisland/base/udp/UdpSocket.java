@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 
 /**
  * A UDP socket with batched calls. Any thread may call, with a {@link DatagramBatch} of its own.
@@ -30,6 +31,7 @@ public final class UdpSocket {
   private final InetSocketAddress address;
   private DatagramBatch queued = new DatagramBatch(QUEUE_SLOTS, USUAL_DATAGRAM_BYTES);
   private final Runnable flusher = this::flush;
+  private BiConsumer<ReturnAddress, byte[]> watcher = (_, _) -> {};
   private volatile boolean stopped;
 
   private UdpSocket(int descriptor, InetSocketAddress address) {
@@ -112,6 +114,11 @@ public final class UdpSocket {
     batch.send(descriptor);
   }
 
+  /** The watcher sees each datagram that leaves outside a batch of replies. */
+  public synchronized void watchWith(BiConsumer<ReturnAddress, byte[]> next) {
+    watcher = next;
+  }
+
   public void send(InetSocketAddress to, byte[] datagram) {
     send(ReturnAddress.to(to), datagram);
   }
@@ -123,6 +130,7 @@ public final class UdpSocket {
 
   /** Keeps a datagram for the next {@link #flush}, and says whether it is the first to wait. */
   public synchronized boolean queue(ReturnAddress to, byte[] datagram) {
+    watcher.accept(to, datagram);
     if (queued.isFull() || datagram.length > queued.maxBytes()) {
       flush();
     }

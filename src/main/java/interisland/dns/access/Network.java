@@ -79,12 +79,12 @@ public final class Network {
     return high == 0 && low == mapped((int) low);
   }
 
-  static long high(InetAddress address) {
+  public static long high(InetAddress address) {
     ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
     return bytes.capacity() == Integer.BYTES ? 0 : bytes.getLong(0);
   }
 
-  static long low(InetAddress address) {
+  public static long low(InetAddress address) {
     ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
     return bytes.capacity() == Integer.BYTES ? mapped(bytes.getInt(0)) : bytes.getLong(Long.BYTES);
   }

@@ -10,6 +10,7 @@ import interisland.dns.access.Network;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.wire.Related;
+import interisland.serve.dnstap.Dnstap;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -40,6 +41,12 @@ import java.util.stream.Stream;
  *     journal/waiting-for-replies.md
  * @param relatedNames how many names one miss may bring along
  * @param keepUnusedDays for how long a fetched name stays without being used
+ * @param dnstap where lookups are logged, which shows what each host was told. It is off by
+ *     default, since it costs processor time and records what people look up. Turn it on to audit
+ *     or to troubleshoot. See journal/dnstap.md
+ * @param rotateAnswers whether a set's first record varies, which spreads the clients that take the
+ *     first address. It is off by default, so that equal lookups get equal replies. Turn it on if a
+ *     name's addresses are to share a load. See journal/dnstap.md
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
@@ -61,9 +68,13 @@ public record GatewayConfig(
     boolean keepCopies,
     int relatedNames,
     int keepUnusedDays,
+    Optional<Dnstap> dnstap,
+    boolean rotateAnswers,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
+
+  private static final String UNIX = "unix:";
 
   /** Hosts give up on a server after five seconds. */
   public static final int MAX_WAIT_FOR_REPLY_S = 4;
@@ -118,6 +129,8 @@ public record GatewayConfig(
         top.optional("keep_unused_days")
             .map(v -> v.count(Holdings.IDLE_DAYS, MAX_UNUSED_DAYS))
             .orElse(Holdings.IDLE_DAYS),
+        dnstap(top, node),
+        top.flag("rotate_answers", false),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
   }
@@ -167,6 +180,35 @@ public record GatewayConfig(
       throw value.fault("needs the certificate and key of an [http_tls] table");
     }
     return value.address();
+  }
+
+  private static Optional<Dnstap> dnstap(Section top, String node) {
+    boolean onlyMisses = !top.list("dnstap_only", GatewayConfig::kindOfLookup).isEmpty();
+    long maxBytes =
+        top.optional("dnstap_max_bytes")
+            .map(value -> value.whole(Dnstap.LEAST_BYTES, Long.MAX_VALUE))
+            .orElse(Dnstap.DEFAULT_BYTES);
+    return top.optional("dnstap")
+        .map(
+            value -> {
+              boolean socket = value.text().startsWith(UNIX);
+              Path path =
+                  socket
+                      ? value.parsed(
+                          text ->
+                              top.file()
+                                  .toAbsolutePath()
+                                  .resolveSibling(text.substring(UNIX.length())))
+                      : value.path();
+              return new Dnstap(node, path, socket, onlyMisses, maxBytes);
+            });
+  }
+
+  private static String kindOfLookup(Section.Value value) {
+    if (!value.text().equals("misses")) {
+      throw value.fault("may list only \"misses\"");
+    }
+    return value.text();
   }
 
   static Tls tls(Section section) {

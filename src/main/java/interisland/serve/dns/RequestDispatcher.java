@@ -9,8 +9,10 @@ import interisland.cluster.fence.Fence;
 import interisland.cluster.state.View;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
+import interisland.serve.dnstap.QueryLog;
 import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
+import interisland.zone.lookup.ReplyStyle;
 import interisland.zone.lookup.Uses;
 import java.net.InetAddress;
 import java.util.List;
@@ -35,6 +37,8 @@ public final class RequestDispatcher {
   private final Uses used;
   private final SearchLists searchLists;
   private final Counters counters = new Counters();
+  private final ReplyStyle style = new ReplyStyle();
+  private final QueryLog queryLog = new QueryLog();
   private final QueryProcessor respondent;
 
   /** {@code used} hears the hash of each name that is answered from a partial replica. */
@@ -63,6 +67,14 @@ public final class RequestDispatcher {
             System::nanoTime);
     this.forwarding =
         new Forwarding(fence, loop, clock, misses, costly, searchLists, counters, respondent);
+  }
+
+  public ReplyStyle style() {
+    return style;
+  }
+
+  public QueryLog queryLog() {
+    return queryLog;
   }
 
   public Counters counters() {
@@ -98,7 +110,9 @@ public final class RequestDispatcher {
   }
 
   QueryProcessor newRespondent() {
-    return new QueryProcessor(used, searchLists, counters);
+    QueryProcessor made = new QueryProcessor(used, searchLists, counters);
+    made.responder.use(style);
+    return made;
   }
 
   private CompletableFuture<byte[]> lookUp(

@@ -6,8 +6,10 @@ import interisland.base.udp.Scopes;
 import interisland.dns.access.Access;
 import interisland.dns.access.SignedRequests;
 import interisland.serve.Standing;
+import interisland.serve.dnstap.QueryLog;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.CancelledKeyException;
@@ -330,6 +332,14 @@ final class TcpConnection implements SignedRequests.Replies {
       }
       unsent.addAndGet(reply.bytes().length);
       outgoing.add(reply);
+    }
+    if (worker.queryLog().isOn()) {
+      worker
+          .queryLog()
+          .add(
+              stream instanceof TlsStream ? QueryLog.Transport.TLS : QueryLog.Transport.TCP,
+              new InetSocketAddress(client, channel.socket().getPort()),
+              message);
     }
     wake();
     return reply.sent();

@@ -4,6 +4,7 @@ import interisland.base.udp.ThreadPriority;
 import interisland.cluster.fence.FencePort;
 import interisland.cluster.fence.Rounds;
 import interisland.cluster.state.View;
+import interisland.serve.dnstap.QueryLog;
 import interisland.zone.lookup.Query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,6 +70,10 @@ final class TcpWorker implements AutoCloseable {
             .daemon()
             .unstarted(() -> run(tls));
     thread.start();
+  }
+
+  QueryLog queryLog() {
+    return answerer.queryLog();
   }
 
   /** Has {@link TcpConnection#advance} called soon. Any thread may call. */

@@ -108,7 +108,7 @@ final class InboxCommand implements Callable<Integer> {
       if (refusal.status() != HTTP_CONFLICT || !refusal.body().has("after")) {
         throw refusal;
       }
-      output.note(refusal.getMessage());
+      output.note(String.valueOf(refusal.getMessage()));
       moveTo(refusal.body().path("after").asLong(), refusal.body().path("epoch").asLong());
       return true;
     }

@@ -140,11 +140,31 @@ final class ChainStep {
 
   void emit(RecordSink sink, int maxTtl) {
     byte[] bytes = node.bytes();
-    for (int at = from; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
+    int first = rotated(sink.rotation());
+    for (int at = first; isSelected(at) && !sink.isFull(); at = Records.next(bytes, at)) {
       if (!Verdict.isNote(Records.type(bytes, at))) {
         emit(at, sink, maxTtl);
       }
     }
+    for (int at = from; at < first && !sink.isFull(); at = Records.next(bytes, at)) {
+      emit(at, sink, maxTtl);
+    }
+  }
+
+  /** Where the selected set is to begin. */
+  private int rotated(int rotation) {
+    if (rotation == 0 || selectsAll()) {
+      return from;
+    }
+    int count = 0;
+    for (int at = from; isSelected(at); at = Records.next(node.bytes(), at)) {
+      count++;
+    }
+    int first = from;
+    for (int left = rotation % Math.max(1, count); left > 0; left--) {
+      first = Records.next(node.bytes(), first);
+    }
+    return first;
   }
 
   /** Gives the selected set, and then its signatures. */

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.EDNSOption;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
@@ -74,6 +75,7 @@ public final class Query {
   boolean edns;
   boolean dnssecOk;
   boolean wantsVersion;
+  boolean wantsNsid;
   int maxReplyBytes;
 
   /** The rcode of a request that gets no lookup, else NOERROR. */
@@ -103,6 +105,7 @@ public final class Query {
     edns = false;
     dnssecOk = false;
     wantsVersion = false;
+    wantsNsid = false;
     signed = false;
     maxReplyBytes = overTcp ? MAX_TCP_BYTES : MIN_UDP_BYTES;
     fault = Rcode.NOERROR;
@@ -169,6 +172,7 @@ public final class Query {
     copy.edns = edns;
     copy.dnssecOk = dnssecOk;
     copy.wantsVersion = wantsVersion;
+    copy.wantsNsid = wantsNsid;
     copy.maxReplyBytes = maxReplyBytes;
     copy.fault = fault;
     return copy;
@@ -279,6 +283,7 @@ public final class Query {
         }
         wantsVersion = true;
       }
+      wantsNsid |= Wire.u16(message, at) == EDNSOption.Code.NSID;
       at += 4 + length;
     }
     return at == end;

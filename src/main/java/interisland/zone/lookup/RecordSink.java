@@ -9,6 +9,11 @@ interface RecordSink {
   void accept(
       byte[] owner, int ownerFrom, int ownerTo, int type, int ttl, byte[] data, int from, int to);
 
+  /** Picks the record with which a set begins. It is never negative. */
+  default int rotation() {
+    return 0;
+  }
+
   /** Whether the sink would drop any more records. */
   default boolean isFull() {
     return false;

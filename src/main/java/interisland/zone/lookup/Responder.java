@@ -72,6 +72,10 @@ public final class Responder {
     out = new ResponseWriter(walk.questionName());
   }
 
+  public void use(ReplyStyle style) {
+    out.style = style;
+  }
+
   /**
    * Fetches the memory that a batch of parsed queries will read, with the waits overlapping. Each
    * must then be answered from these same zones, or parsed anew.
@@ -290,6 +294,11 @@ public final class Responder {
       out.opt(query, rcode);
       if (text != null) {
         out.extendedError(extendedError, text);
+      }
+      if (out.isFull() && query.wantsNsid) {
+        query.wantsNsid = false; // the reason matters more
+        empty(query, flags, rcode, extendedError, text);
+        return;
       }
     } else if (text != null && rcode == Rcode.SERVFAIL && query.nameLength > 0) {
       out.note(text);

@@ -26,6 +26,7 @@ final class ResponseWriter implements RecordSink {
   private static final int RECORD_FIELD_BYTES = 10;
   private static final int FIRST_COUNT_AT = 6;
   private static final int PACKED_SOAS = 256;
+  private static final int GOLDEN = 0x9e3779b9;
 
   /**
    * Stands for the count of targets until a name needs them listed. Most replies have no such name.
@@ -50,6 +51,8 @@ final class ResponseWriter implements RecordSink {
   private int records;
   private int countAt;
   private int optionsAt;
+  private int turn;
+  ReplyStyle style = new ReplyStyle();
 
   /** An owner given from this array is the question's name, or a suffix of it. */
   ResponseWriter(byte[] questionName) {
@@ -91,6 +94,12 @@ final class ResponseWriter implements RecordSink {
       System.arraycopy(query.question, 0, bytes, Query.HEADER_BYTES, questionBytes);
     }
     return at <= limit;
+  }
+
+  /** It is scrambled, or a client that asks for A and AAAA in turn would see half of the orders. */
+  @Override
+  public int rotation() {
+    return style.rotates ? (++turn * GOLDEN) >>> Short.SIZE : 0;
   }
 
   @Override
@@ -171,6 +180,12 @@ final class ResponseWriter implements RecordSink {
     bytes[at++] = 0;
     int ttl = (rcode >>> 4 << 24) | (query.dnssecOk ? Query.DO : 0);
     optionsAt = fields(Type.OPT, Query.MAX_UDP_BYTES, ttl);
+    byte[] nsid = query.wantsNsid ? style.nsid : null;
+    if (nsid != null && nsid.length > 0) {
+      u16(EDNSOption.Code.NSID);
+      u16(nsid.length);
+      raw(nsid, 0, nsid.length);
+    }
     endOption();
   }
 

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A program hears of each answer, through its own failures and a restore of the island. */
 class InboxCommandIT {
-  private static final String ZONE =
-      "%s 60 SOA ns.test. a.test. 1 600 60 3600 60\n%1$s 60 NS ns.test.\n*.%1$s 60 A 10.0.0.1\n";
 
   @TempDir Path folder;
 
@@ -76,7 +74,11 @@ class InboxCommandIT {
   private String scenario() throws IOException {
     StringBuilder text = new StringBuilder();
     for (String island : new String[] {"earth", "mars"}) {
-      Path zone = Files.writeString(folder.resolve(island + ".zone"), ZONE.formatted(island + "."));
+      Path zone =
+          Files.writeString(
+              folder.resolve(island + ".zone"),
+              "%s 60 SOA ns.test. a.test. 1 600 60 3600 60\n%1$s 60 NS ns.test.\n*.%1$s 60 A 10.0.0.1\n"
+                  .formatted(island + "."));
       text.append(
           "[islands.%s]\nnodes=1\nsuffixes=['%1$s.']\nzones=['%s']\n".formatted(island, zone));
     }

@@ -1,0 +1,2 @@
+/** Logs replies to lookups as dnstap, to a file or a socket. */
+package interisland.serve.dnstap;
