@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -83,6 +84,14 @@ record NameTable(
     List<Shard> shards = new ArrayList<>(layout.shards());
     Collections.shuffle(shards, new SplittableRandom(0));
     return () -> new RecordBatches(apex, version, this, shards.iterator());
+  }
+
+  /** The records of a name that the table has. */
+  Iterator<RecordBatch> recordsOf(Name name) {
+    Node found = Node.outline();
+    seek(name.wire(), 0, name.length(), name.hash(), found);
+    return new RecordBatches(apex, version, this, List.of(layout.shard(name.hash())).iterator())
+        .only(found.slot);
   }
 
   /** The memory that it takes. */

@@ -19,6 +19,9 @@ final class RecordBatches implements Iterator<RecordBatch> {
 
   private int slot;
 
+  /** Where it ends, if it gives one name alone. */
+  private int endSlot = Integer.MAX_VALUE;
+
   /** The bytes of that slot's records that earlier batches took. */
   private int taken;
 
@@ -28,6 +31,13 @@ final class RecordBatches implements Iterator<RecordBatch> {
     this.version = version;
     this.keeper = keeper;
     this.shards = shards;
+  }
+
+  /** Gives only the name in one slot of its one shard. */
+  RecordBatches only(int place) {
+    slot = place;
+    endSlot = place + 1;
+    return this;
   }
 
   @Override
@@ -52,7 +62,7 @@ final class RecordBatches implements Iterator<RecordBatch> {
 
   /** False if the batch filled up before the shard's end. */
   private boolean fill(RecordBatch batch, Shard shard) {
-    for (; slot < shard.slots(); slot++) {
+    for (; slot < Math.min(endSlot, shard.slots()); slot++) {
       long entry = shard.outline(slot, version, outline);
       if (entry != 0) {
         int reached = batch.add(outline, entry, outline.recordsFrom() + taken);

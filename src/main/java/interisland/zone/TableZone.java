@@ -5,6 +5,7 @@ import interisland.dns.Rr;
 import interisland.zone.Verdict.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -170,6 +171,25 @@ final class TableZone implements Zone {
   public List<Rr> at(Name owner) {
     Node node = new Node();
     return whole() && table.read(owner, node) ? node.records(owner) : List.of();
+  }
+
+  @Override
+  public Iterator<List<Rr>> inParts(Name owner) {
+    if (!whole() || entryBytes(owner) <= RecordBatch.MAX_BYTES) {
+      return List.of(at(owner)).iterator();
+    }
+    Iterator<RecordBatch> batches = table.recordsOf(owner);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return batches.hasNext();
+      }
+
+      @Override
+      public List<Rr> next() {
+        return batches.next().toList();
+      }
+    };
   }
 
   @Override

@@ -2,6 +2,7 @@ package interisland.zone;
 
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ public interface Zone {
    * The records that a name owns in a whole zone, sorted, the SOA aside. Cuts hide nothing here.
    */
   List<Rr> at(Name owner);
+
+  /** What {@link #at} gives, in parts of at most 256 KiB, so that no large name is copied whole. */
+  Iterator<List<Rr>> inParts(Name owner);
 
   /** The size of a name's entry, which any change to it must copy; 0 if it has none. */
   int entryBytes(Name name);

@@ -22,9 +22,14 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
   private static final int CROWDED_BYTES = 2 << 10;
 
   /** Once the records that wait take about this much heap, they all go into the table. */
-  private static final int MAX_WAITING_BYTES = 4 << 20;
+  public static final int MAX_WAITING_BYTES = 4 << 20;
 
   private static final int HEAP_BYTES_A_RECORD = 64;
+
+  /**
+   * A large name is on the heap some three times while it grows, so builders take turns at that.
+   */
+  private static final Object LARGE_NAMES = new Object();
 
   private static final ZoneInfo NO_INFO = new ZoneInfo("", 0, ZoneInfo.WITH_ORIGIN);
   private static final Head NO_HEAD = new Head(0, 0, new byte[0], new byte[0]);
@@ -163,7 +168,7 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
       waiting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(run);
       waitingBytes += runBytes;
     } else {
-      store(owner, run);
+      merge(owner, run);
     }
     run.clear();
     runBytes = 0;
@@ -179,6 +184,17 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   /** Adds records to those that the table has for their name. */
   private void store(Name owner, List<Rr> added) {
+    if (contents.writer().latest().read(owner, outline)
+        && outline.entryBytes > RecordBatch.MAX_BYTES) {
+      synchronized (LARGE_NAMES) {
+        merge(owner, added);
+      }
+    } else {
+      merge(owner, added);
+    }
+  }
+
+  private void merge(Name owner, List<Rr> added) {
     if (fault != null) {
       return;
     }

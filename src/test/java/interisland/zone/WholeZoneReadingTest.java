@@ -106,6 +106,15 @@ class WholeZoneReadingTest {
       found.addAll(batch.toList());
     }
     assertThat(found.stream().sorted().toList()).isEqualTo(expected);
+    for (Name owner : zone.names()) {
+      List<Rr> joined = new ArrayList<>();
+      for (Iterator<List<Rr>> parts = zone.inParts(owner); parts.hasNext(); ) {
+        List<Rr> part = parts.next();
+        assertThat(part.stream().mapToInt(rr -> rr.data().length).sum()).isLessThan(256 << 10);
+        joined.addAll(part);
+      }
+      assertThat(joined).isEqualTo(zone.at(owner));
+    }
     for (Iterator<byte[]> parts : List.of(CopyCodec.encode(zone), CopyCodec.encodeQuickly(zone))) {
       List<Rr> decoded = new ArrayList<>();
       parts.forEachRemaining(part -> CopyCodec.decode(part, decoded::add));

@@ -51,6 +51,7 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
 public final class ZoneRoutes implements RouteGroup {
+  /** One part of a large name, as objects. */
+  private static final long EXPORT_BYTES = 2 << 20;
+
   static final int MAX_HISTORY = 1000;
   private static final int DEFAULT_HISTORY = 10;
   private static final int LOAD_ATTEMPTS = 3;
@@ -408,6 +412,7 @@ public final class ZoneRoutes implements RouteGroup {
   private void export(Call call) throws IOException {
     Zone zone = shownWhole(Orders.zoneToEdit(call));
     boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
+    call.hold(EXPORT_BYTES);
     Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
     if (hidden) {
       out.write(ZoneText.HIDDEN_MARK + "\n");
@@ -415,8 +420,10 @@ public final class ZoneRoutes implements RouteGroup {
     out.write(Base.MARK + Base.of(zone) + "\n");
     out.write(zone.soa() + "\n");
     for (Name owner : zone.names()) {
-      for (Rr record : zone.at(owner)) {
-        out.write(record + "\n");
+      for (Iterator<List<Rr>> parts = zone.inParts(owner); parts.hasNext(); ) {
+        for (Rr record : parts.next()) {
+          out.write(record + "\n");
+        }
       }
     }
     out.flush();

@@ -98,7 +98,7 @@ public final class ZoneUpload {
           false,
           null);
     }
-    ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body");
+    ZoneText text = ZoneFiles.parseText(call.bytes(MAX_TEXT_BYTES), "body", call::hold);
     Zone zone = text.zone();
     if (!zone.apex().equals(apex)) {
       throw new Refusal(

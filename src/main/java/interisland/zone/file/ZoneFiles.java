@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +71,8 @@ public final class ZoneFiles {
             sink -> new ZoneReader(sink, origin).read(file),
             warnings,
             finish,
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            _ -> {});
     requireApex(file, text.zone().apex(), origin);
     return text;
   }
@@ -106,12 +108,18 @@ public final class ZoneFiles {
   }
 
   public static ZoneText parseText(byte[] text, String label) {
+    return parseText(text, label, _ -> {});
+  }
+
+  /** {@code charge} is told of the heap that the parsing comes to hold, and may throw a refusal. */
+  public static ZoneText parseText(byte[] text, String label, LongConsumer charge) {
     return build(
         label,
         sink -> new ZoneReader(sink, null).read(text, label),
         LOG::warn,
         ZoneBuilder::finish,
-        HeapBudget.PROCESS.bytesFor(Share.BODY));
+        HeapBudget.PROCESS.bytesFor(Share.BODY),
+        charge);
   }
 
   /** The zone that a file holds. It is read only as far as its SOA record. */
@@ -196,7 +204,8 @@ public final class ZoneFiles {
       Consumer<ZoneReader.Sink> reading,
       Consumer<String> warnings,
       Function<ZoneBuilder, Zone> finish,
-      long roomBeforeSoa) {
+      long roomBeforeSoa,
+      LongConsumer charge) {
     AtomicReference<@Nullable ZoneBuilder> begun = new AtomicReference<>();
     Collector collector =
         new Collector(
@@ -206,6 +215,7 @@ public final class ZoneFiles {
               return fresh::add;
             });
     collector.roomBeforeSoa = roomBeforeSoa;
+    collector.charge = charge;
     reading.accept(collector);
     ZoneBuilder builder = begun.get();
     if (builder == null) {
@@ -240,6 +250,8 @@ public final class ZoneFiles {
     private final Function<Name, Consumer<Rr>> opener;
     private @Nullable Consumer<Rr> records;
     long roomBeforeSoa = Long.MAX_VALUE;
+    LongConsumer charge = _ -> {};
+    private long charged;
     boolean hidden;
     @Nullable Base base;
 
@@ -274,8 +286,13 @@ public final class ZoneFiles {
         records = opener.apply(apex);
         early.forEach(Runnable::run);
       }
+      int bytes = HEAP_BYTES_A_RECORD + record.owner().length() + record.data().length;
+      if (records == null || charged < ZoneBuilder.MAX_WAITING_BYTES) {
+        charged += bytes;
+        charge.accept(bytes);
+      }
       if (records == null) {
-        roomBeforeSoa -= HEAP_BYTES_A_RECORD + record.owner().length() + record.data().length;
+        roomBeforeSoa -= bytes;
         if (roomBeforeSoa < 0) {
           throw new Refusal(
               Refusal.Reason.TOO_LARGE,

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -41,6 +42,22 @@ class ZoneFilesTest {
           """;
 
   @TempDir Path folder;
+
+  @Test
+  void anUploadIsChargedForWhatItsParsingHolds() {
+    String head = "$ORIGIN earth.\n@ 60 SOA ns root 1 60 60 60 60\n@ 60 NS ns.test.\n";
+    String many = "$ORIGIN earth.\n$GENERATE 1-100000 h$ 60 TXT $\n";
+
+    assertThat(charged(head)).isLessThan(1000);
+    assertThat(charged(head + many)).isBetween(4L << 20, 5L << 20);
+    assertThat(charged(many + head)).isGreaterThan(100_000 * 128);
+  }
+
+  private static long charged(String text) {
+    LongAdder bytes = new LongAdder();
+    var _ = ZoneFiles.parseText(text.getBytes(StandardCharsets.UTF_8), "body", bytes::add);
+    return bytes.sum();
+  }
 
   @Test
   void findsTheMarkOfAHiddenZoneOnlyInAComment() {
