@@ -23,7 +23,13 @@ import org.xbill.DNS.Rcode;
  * uncompiled, and on a node that is short of CPU: it takes a turn of the loop for each batch.
  */
 final class Forwarding {
+  /** Well within the second after which a stock resolver asks again. */
+  private static final long OWN_VIEW_MS = 250;
+
+  private static final byte[] NO_ANSWER = {};
+
   private final Fence fence;
+  private final Allowance allowance;
   private final Loop loop;
   private final MissionClock clock;
   private final Misses misses;
@@ -46,6 +52,7 @@ final class Forwarding {
       QueryProcessor respondent) {
     this.fence = fence;
     this.loop = loop;
+    this.allowance = new Allowance(loop.nanos());
     this.clock = clock;
     this.misses = misses;
     this.costly = costly;
@@ -57,15 +64,23 @@ final class Forwarding {
 
   /** Wraps a query for {@link Fence#pass}. Its client's address and any key have been checked. */
   PassedQuery wrap(byte[] message, InetAddress client, boolean tcp, Consumer<byte[]> reply) {
-    byte[] address = client.getAddress();
-    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
-    passed.put((byte) (tcp ? 1 : 0)).put((byte) address.length).put(address).put(message);
     return new PassedQuery(
-        passed.array(),
+        pack(message, client, tcp),
         answer -> {
           counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
           reply.accept(answer.length == 0 ? answer : screened(message, client, tcp, answer));
         });
+  }
+
+  private static byte[] pack(byte[] message, InetAddress client, boolean tcp) {
+    byte[] address = client.getAddress();
+    ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
+    return passed
+        .put((byte) (tcp ? 1 : 0))
+        .put((byte) address.length)
+        .put(address)
+        .put(message)
+        .array();
   }
 
   /**
@@ -87,18 +102,52 @@ final class Forwarding {
   /**
    * Wraps a query that came as a datagram. The replies of one turn leave together, and each runs
    * {@code back}.
+   *
+   * @param mayWait whether it may wait for this node's own view, should no peer answer
    */
-  PassedQuery wrap(byte[] message, ReturnAddress from, UdpSocket outlet, Runnable back) {
+  PassedQuery wrap(
+      byte[] message, ReturnAddress from, UdpSocket outlet, Runnable back, boolean mayWait) {
     return wrap(
         message,
         from.remote().getAddress(),
         false,
         reply -> {
           back.run();
-          if (outlet.queue(from, reply.length == 0 ? refusal(message) : reply)) {
-            loop.execute(outlet::flush);
+          if (reply.length == 0 && mayWait && admitsWaiter()) {
+            awaitOwnView(message, from, outlet);
+          } else {
+            send(reply, message, from, outlet);
           }
         });
+  }
+
+  /** Whether one more datagram may {@link #awaitOwnView}. A node that is far behind lets none. */
+  boolean admitsWaiter() {
+    return fence.mayAnswer() && allowance.take(loop.nanos());
+  }
+
+  /** Answers a datagram once this node has the view, or refuses it if that takes long. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the timer ends whatever fails
+  void awaitOwnView(byte[] message, ReturnAddress from, UdpSocket outlet) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    reply.thenAccept(bytes -> send(bytes, message, from, outlet));
+    loop.schedule(OWN_VIEW_MS, () -> reply.complete(NO_ANSWER));
+    byte[] packed = pack(message, from.remote().getAddress(), false);
+    fence
+        .read()
+        .thenAcceptAsync(
+            view -> {
+              if (!reply.isDone()) {
+                answer(new PassedQuery(packed, reply::complete), view);
+              }
+            },
+            loop);
+  }
+
+  private void send(byte[] reply, byte[] message, ReturnAddress to, UdpSocket outlet) {
+    if (outlet.queue(to, reply.length == 0 ? refusal(message) : reply)) {
+      loop.execute(outlet::flush);
+    }
   }
 
   /** The reply to a UDP query that no peer answered, so that the client tries another node. */

@@ -17,6 +17,9 @@ import java.util.List;
  * that are held. Those that this node's older view misses therefore have a room of their own.
  */
 final class HandOver {
+  /** A host with more misses than these on their way is flooding, and none of them may wait. */
+  private static final int FEW_MISSES = 4;
+
   private final RequestDispatcher answerer;
   private final UdpSocket socket;
   private final PassingRoom lookupRoom = new PassingRoom();
@@ -31,8 +34,8 @@ final class HandOver {
   }
 
   /**
-   * Passes on what there is room for. The rest, which are to be refused, are moved to the front of
-   * both arrays. Returns how many those are.
+   * Passes on what there is room for, and lets some more wait. The rest, which are to be refused,
+   * are moved to the front of both arrays. Returns how many those are.
    *
    * @param slots each query's place in the batch
    */
@@ -51,11 +54,15 @@ final class HandOver {
       if (hasView && misses(query, now)) {
         Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
         if (missRoom.takeFor(host, catchingUp)) {
-          misses.add(wrap(batch, slot, () -> missRoom.giveBack(host, System.nanoTime() - began)));
+          Runnable back = () -> missRoom.giveBack(host, System.nanoTime() - began);
+          misses.add(wrap(batch, slot, back, missRoom.placesOf(host) <= FEW_MISSES));
           continue;
         }
       } else if (lookupRoom.take(1, catchingUp) == 1) {
-        lookups.add(wrap(batch, slot, lookupBack));
+        lookups.add(wrap(batch, slot, lookupBack, true));
+        continue;
+      } else if (answerer.forwarding.admitsWaiter()) {
+        answerer.forwarding.awaitOwnView(batch.copy(slot), batch.envelope(slot), socket);
         continue;
       }
       queries[i] = queries[left];
@@ -71,7 +78,7 @@ final class HandOver {
         == Responder.Outcome.MISS;
   }
 
-  private PassedQuery wrap(DatagramBatch batch, int slot, Runnable back) {
-    return answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, back);
+  private PassedQuery wrap(DatagramBatch batch, int slot, Runnable back, boolean mayWait) {
+    return answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, back, mayWait);
   }
 }

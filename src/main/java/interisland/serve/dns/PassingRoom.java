@@ -33,11 +33,15 @@ final class PassingRoom {
    * Takes a place for a host that has fewer than are still free, so that no host takes them all.
    */
   synchronized boolean takeFor(Host host, boolean catchingUp) {
-    if (byHost.getOrDefault(host, 0) >= MOST - outstanding || take(1, catchingUp) == 0) {
+    if (placesOf(host) >= MOST - outstanding || take(1, catchingUp) == 0) {
       return false;
     }
     byHost.merge(host, 1, Integer::sum);
     return true;
+  }
+
+  synchronized int placesOf(Host host) {
+    return byHost.getOrDefault(host, 0);
   }
 
   synchronized void giveBack(Host host, long nanos) {

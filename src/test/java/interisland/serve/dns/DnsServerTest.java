@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import interisland.base.codec.ByteWriter;
 import interisland.base.health.Refusal;
 import interisland.cluster.fence.FencePort;
+import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.state.View;
 import interisland.dns.access.Access;
 import interisland.dns.access.Network;
@@ -83,6 +84,29 @@ class DnsServerTest {
       assertThat(serial(overUdp(behind.address(), SOA))).isEqualTo(2);
       assertThat(overUdp(behind.address(), MISS).toString()).contains("pending ticket=t1");
       assertThat(behind.answerer.counters().get(Counters.Event.PASSED)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aLookupThatNoPeerAnswersWaitsAMomentForTheNodesOwnView() throws Exception {
+    try (SocketIsland island = new SocketIsland(3)) {
+      View view = island.next();
+      SocketIsland.Node behind = island.nodes.getFirst();
+      for (SocketIsland.Node peer : island.nodes.subList(1, 3)) {
+        peer.fence.publish(view);
+        peer.fence.answerPassed(queries -> queries.forEach(PassedQuery::fail));
+      }
+      island.nodes.subList(1, 3).forEach(peer -> peer.fence.readAtLeast(view.position()).join());
+      assertThat(overUdp(behind.address(), SOA).getRcode()).isEqualTo(Rcode.REFUSED);
+
+      for (SocketIsland.Node peer : island.nodes.subList(1, 3)) {
+        peer.fence.answerPassed(
+            queries -> {
+              behind.fence.publish(view);
+              queries.forEach(PassedQuery::fail);
+            });
+      }
+      assertThat(serial(overUdp(behind.address(), SOA))).isEqualTo(2);
     }
   }
 

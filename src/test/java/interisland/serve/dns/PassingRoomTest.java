@@ -18,6 +18,13 @@ class PassingRoomTest {
   private final PassingRoom room = new PassingRoom();
 
   @Test
+  void aBurstMayWaitButLittleOfALastingOverload() {
+    Allowance allowance = new Allowance(0);
+    assertThat(IntStream.range(0, 5000).filter(_ -> allowance.take(0))).hasSize(Allowance.BURST);
+    assertThat(IntStream.range(0, 5000).filter(_ -> allowance.take(1_000_000_000))).hasSize(500);
+  }
+
+  @Test
   void aHostThatFloodsLeavesRoomForOthers() {
     PassingRoom shared = new PassingRoom();
     Host flooder = new Host(0, 1);

@@ -1,0 +1,44 @@
+# Local lookups that were refused for others' troubles
+
+**The problem.** A gateway that is behind passes its lookups to a peer, and refused those that it could not pass. That suits a client that then asks another gateway. A host with one floating address gets an error.
+Every record of the promises had such refusals with no fault, and two scripts found causes that need no cold code. All figures are from four cores of a busy machine.
+
+| case | refused before | after |
+|---|---|---|
+| one host asks for 20,000 new names a second (`miss_flood_refuses_local_lookups`) | 1.6 to 5% of local lookups | none of 13,500 |
+| 5% loss between a follower and its peers (`lossy_gateway_refuses_lookups`) | about 1% at that follower | none of 9,000 |
+
+Those two runs were made before the third change below.
+
+## A flood filled the room
+
+A passed miss keeps its place until its ticket comes, and misses shared one room and one queue with held names.
+
+| option | verdict |
+|---|---|
+| Issue the ticket without passing the miss | The gateway's view is old, so a name that another gateway has shown could miss. |
+| One queue, in which lookups go first | Its signal of congestion is the age of the next unanswered query, which misses distort. |
+| **Guess by the old view, and give likely misses a room and a queue of their own** | Chosen (`HandOver`). A wrong guess only takes the other queue. A host may have as many places as are still free, so one that floods gets half. |
+
+## A lost datagram was never sent again
+
+A query was repeated only if its peer had fallen silent. Now one that a later answer has overtaken is repeated too, and so is any while at most four are outstanding.
+
+The first version repeated whatever was overtaken. After a peer's death the survivor's queue is out of order, so all looked lost. With 2 ms a query, `FailoverTest` then had a silence of 2.5 s, as in [the first collapse](failover.md).
+Repeats now stop while the newest answer took over 17 ms.
+
+## The rest
+
+What remained were hiccups: more lookups came in a pause, or in a cold start, than a peer took.
+Such a lookup now waits up to 250 ms for the gateway's own view. 1,024 may do so in a burst, and 500 a second in the long run (`Allowance`).
+
+Leaving whole batches in the socket until the view comes would refuse none. But under a lasting overload it turns prompt refusals into drops, on which a client that could go elsewhere waits out its timeout.
+
+`checks/record/run.py calm --rate 10000 --seconds 30 --earth 1 --workers 1`, on a saturated machine, with the builds in turn:
+
+| build | refusals in each run |
+|---|---|
+| without the wait | 11,198; 3,958; 3,879 |
+| with it | 863; 3,225; 1,614 |
+
+That is no cure for an island that starts under load on cores that others use, and the spread is wide. `DnsServerTest.aLookupThatNoPeerAnswersWaitsAMomentForTheNodesOwnView` shows the rule itself.
