@@ -7,7 +7,7 @@ They are in `checks/mended/gateways`. Each puts 300 lookups, 10 misses and 7 upd
 |---|---|---|
 | one follower's syncs take 500 ms, and the other dies | no update in 39 s, and over 130 terms | 506 updates of 560, with no election |
 | the log's collector stops reading, and the leader restarts | no update until it read again | a gap of 0.2 s |
-| all disks hang | `status` said "healthy" | `disk-slow` |
+| all disks hang | `status` said "healthy", and no miss got a reply | `disk-slow`, and after 3 s new misses are refused |
 | one follower's syncs take 100 ms | its HTTP lookups were all late, with no alarm | `disk-slow`, and it fails `/healthz` |
 | 5% loss at one follower | no alarm | `peer-lossy`, and it fails `/healthz` |
 

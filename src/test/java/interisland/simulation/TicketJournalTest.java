@@ -201,6 +201,19 @@ class TicketJournalTest {
   }
 
   @Test
+  void whileTheLogIsStuckANewMissIsRefusedAndNotLeftWithoutAReply() {
+    start(3);
+    nodes.forEach(Machine::stallRaft);
+    world.run(3500);
+
+    assertThat(miss(nodes.getFirst(), "www.earth")).isCompletedExceptionally();
+
+    nodes.forEach(Machine::resume);
+    world.run(1000);
+    assertThat(ask(nodes.getFirst(), "www.earth")).isNotEmpty();
+  }
+
+  @Test
   void aMinorityShowsNoTicket() {
     start(5);
     nodes.subList(2, 5).forEach(Machine::kill);

@@ -25,7 +25,6 @@ import interisland.cluster.log.Programs;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.log.SideJournal;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -299,9 +298,10 @@ public final class ClusterNode implements ReplicatedLog {
     return started().hasSlowDisk();
   }
 
-  /** How long the log's loop has not renewed the {@link #status}, as when a sync hangs. */
-  public Duration stuckFor() {
-    return started().stuckFor();
+  /** Whether the log's loop has not renewed the {@link #status} for 3 s, as when a sync hangs. */
+  public boolean isStuck() {
+    Participant part = participant;
+    return part != null && part.isStuck();
   }
 
   /** Makes a running node a voter, once it has caught up. Gives the voters after the change. */

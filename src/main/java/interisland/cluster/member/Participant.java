@@ -37,7 +37,6 @@ import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftClock;
 import interisland.cluster.raft.RaftDriver;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -271,8 +270,8 @@ final class Participant
     return clock.staysSlow();
   }
 
-  Duration stuckFor() {
-    return condition == Condition.RUNNING ? standing.age() : Duration.ZERO;
+  boolean isStuck() {
+    return condition == Condition.RUNNING && standing.isOld();
   }
 
   /** Sends an operation on its way to the log. A follower's caller does so itself. */

@@ -10,7 +10,6 @@ import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +21,8 @@ final class StatusReporter {
 
   /** A stopped node starts again above this. */
   private static final long RESUME_BYTES = 64 << 20;
+
+  private static final long OLD_NANOS = 3_000_000_000L;
 
   private final Member self;
   private final Environment environment;
@@ -50,9 +51,9 @@ final class StatusReporter {
     return status;
   }
 
-  /** How long ago the status was made. Any thread may call. */
-  Duration age() {
-    return Duration.ofNanos(environment.raft().nanos() - reportedNanos);
+  /** Whether several reports are overdue. Any thread may call. */
+  boolean isOld() {
+    return environment.raft().nanos() - reportedNanos > OLD_NANOS;
   }
 
   /**

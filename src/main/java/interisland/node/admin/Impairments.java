@@ -21,7 +21,6 @@ import java.util.stream.Stream;
  * to its peers. See journal/slow-gateways.md.
  */
 final class Impairments {
-  private static final Duration STUCK = Duration.ofSeconds(3);
   private static final Duration LATE = Duration.ofMillis(25);
   private static final Duration MEAN_NAP = Duration.ofMillis(750);
 
@@ -58,14 +57,12 @@ final class Impairments {
 
   List<Alarm> find() {
     List<Alarm> found = new ArrayList<>();
-    Duration stuck = gateway.cluster().stuckFor();
-    if (stuck.compareTo(STUCK) > 0) {
+    if (gateway.cluster().isStuck()) {
       found.add(
           new Alarm(
               AlarmKind.DISK_SLOW,
               node,
-              "its log has waited %d s for the disk, so it saves no update and no ticket"
-                  .formatted(stuck.toSeconds())));
+              "its log has waited over 3 s for the disk, so it saves no update and no ticket"));
     } else if (gateway.cluster().hasSlowDisk()) {
       found.add(new Alarm(AlarmKind.DISK_SLOW, node, "most syncs of its log take over 75 ms"));
     }
@@ -89,8 +86,7 @@ final class Impairments {
   /** A log that is stuck has no news of the peers, whose disks may hang too. */
   boolean isOutdone(List<Alarm> own) {
     ClusterNode cluster = gateway.cluster();
-    return cluster.stuckFor().compareTo(STUCK) <= 0
-        && isOutdone(own, cluster.status(), cluster.readyPeers());
+    return !cluster.isStuck() && isOutdone(own, cluster.status(), cluster.readyPeers());
   }
 
   /**

@@ -1,5 +1,6 @@
 package interisland.node.gateway;
 
+import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
 import interisland.base.time.IslandClock;
 import interisland.base.time.Loop;
@@ -122,7 +123,7 @@ public final class Gateway {
             cluster.addresses()::of,
             environment.random().nextLong());
     journal = new Journal(island.tickets(), state::view, journalPorts);
-    desk = new BatchingIssuer(island.tickets(), journal, fence);
+    desk = unlessStuck(new BatchingIssuer(island.tickets(), journal, fence));
     cluster.countOn(new SideJournal(island.tickets()::drainJournals, journal::damage));
     readers = new FencedReaders(fence, state);
     cluster.serve(readers);
@@ -155,6 +156,19 @@ public final class Gateway {
             exchange,
             environment.clock(),
             island.partials().usage());
+  }
+
+  /**
+   * While the disk hangs, a miss that needs it would get no reply, and its host try no other node.
+   */
+  private TicketIssuer unlessStuck(TicketIssuer issuer) {
+    return (requester, name, type, confirm) -> {
+      CompletableFuture<TicketIssuer.Pending> ticket = issuer.issue(requester, name, type, confirm);
+      return ticket.isDone() || !cluster.isStuck()
+          ? ticket
+          : CompletableFuture.failedFuture(
+              new Refusal(Refusal.Reason.UNAVAILABLE, "this node's disk hangs; try another"));
+    };
   }
 
   /** A history that the members dispute counts as reused, so that the zone is sent whole. */
