@@ -35,6 +35,12 @@ Taking over also makes before it breaks, which is why a planned stop loses next 
 With one file for all, priorities are equal, and two standbys can claim the address together. Hosts then followed the loser in one failover of 100, and a standby that stopped hearing VRRP kept them for 6 s.
 The loser now sends a last advert, on which the winner announces the address again, and the holder announces it every second.
 
+## An address for each gateway
+
+With one address a failure costs all lookups for that time, and with three a third. `floating_addresses_stay_spread` asks 20,000 times a second, once each.
+In the worst 10 s, 0.45% were late after a kill, 0.41% after a freeze, and none when a gateway stopped hearing VRRP. An address's return cost 14 lookups.
+A run while the machine's load was near 200 on 32 cores gave 1.4%, 5.7% and 0.1%: the checks are only as prompt as the machine.
+
 ## A planned stop
 
 On SIGTERM a gateway stands aside for the lead, turns watchers away, and answers for 3 s. Three restarts then failed no call of 2,100, and one call waited for its retry.

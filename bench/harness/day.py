@@ -70,7 +70,7 @@ def run(
         with wires.load(
             layout.load,
             **workload_options(workload, options.uniform),
-            target=[server.dns for server in servers],
+            target=stack.enter_context(wires.targets(servers, list(map(lab.url, servers)))),
             rate=rate,
             threads=threads,
             spin=layout.may_spin(threads),
@@ -95,7 +95,8 @@ def run(
             "a wrong answer": figures["wrong_answers"],
             "an older serial": figures["older_serials"],
             "no stale mark in the blackout": not seen.tally.count("stale", slice(drain.WARM_UP_S)),
-            LATE: not figures["on_time"] and not options.no_retry,
+            LATE: not figures["on_time"]
+            and (not options.no_retry or isinstance(wires, network.Floating)),
         }
         if options.load_only:
             return judged(figures, faults | {UNDRAINED: not figures["catch_up_s"]})

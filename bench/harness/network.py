@@ -11,10 +11,11 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from harness.load import Load
-from harness.machine import NODES, Failure, Layout, Server
+from harness.machine import NODES, Failure, Layout, Server, await_true, pinned
 
 CLONE_NEWNET = 0x4000_0000
 SIOCETHTOOL = 0x8946
@@ -62,6 +63,10 @@ class Network:
 
     def load(self, cpus: list[int], **options: Any) -> Load:
         return Load(cpus, **options)
+
+    def targets(self, servers: list[Server], urls: list[str]) -> AbstractContextManager[list[str]]:
+        """The addresses that the load asks, given each server and the URL of its HTTP port."""
+        return nullcontext([server.dns for server in servers])
 
     def stand_for_hosts(self) -> None:
         """Lets this process use the addresses that the load's misses came from."""
@@ -117,7 +122,7 @@ class Pairs(Network):
     def arrivals(self, node: int) -> list[int]:
         return _threads_of(self._names(node)[0])
 
-    def client_side(self) -> Server:
+    def client_side(self) -> Server | None:
         first, *rest = (each for node in range(NODES) for each in _threads_of(self._names(node)[1]))
         return Server("the load's side", "", first, arrivals=rest)
 
@@ -132,7 +137,83 @@ class Pairs(Network):
         _ip(f"-n {self.servers} route add local {HOSTS} dev lo")
 
 
+class Floating(Pairs):
+    """A LAN on which each gateway has a floating address, under the keepalived that `init` sets up.
+
+    The gateways share a namespace. So each has a port of its own, and a filter on its interface
+    stands for port 53.
+    """
+
+    def __init__(self, layout: Layout, program: Path) -> None:
+        super().__init__(layout, xdp=False)
+        self.program = program
+        self.floating = [f"10.0.0.{53 + node}" for node in range(NODES)]
+
+    def _join(self, node: int) -> None:
+        near, far = self._names(node)
+        if node == 0:
+            _ip(f"-n {self.clients} link add lan up type bridge")
+            _ip(f"-n {self.clients} address add 10.0.0.100/24 dev lan")
+            for setting in "arp_ignore=1", "arp_announce=2", "accept_local=1", "rp_filter=0":
+                both = (f"net.ipv4.conf.{each}.{setting}" for each in ("all", "default"))
+                _ip(f"netns exec {self.servers} sysctl -qw", *both)
+        _ip(f"-n {self.servers} link add {near} up type veth peer {far} netns {self.clients}")
+        _ip(f"-n {self.clients} link set {far} up master lan")
+        _ip(f"-n {self.servers} address add {self.address(node)}/24 dev {near}")
+        if node == 0:
+            _ip(f"-n {self.servers} route add {HOSTS} via 10.0.0.100")
+
+    def address(self, node: int) -> str:
+        return f"10.0.0.{node + 1}"
+
+    def settings(self, node: int, port: str) -> dict[str, str]:
+        near = self._names(node)[0]
+        rules = f"""table ip port{node} {{
+            chain in {{
+                type filter hook prerouting priority raw
+                iifname {near} udp dport 53 udp dport set {port}
+            }}
+            chain out {{
+                type filter hook postrouting priority raw
+                oifname != lo udp sport {port} udp sport set 53
+            }}
+        }}"""
+        _ip(f"netns exec {self.servers} nft", rules)
+        return {"dns": f"0.0.0.0:{port}"}
+
+    def arrivals(self, node: int) -> list[int]:
+        return []
+
+    def client_side(self) -> None:
+        return None
+
+    @contextmanager
+    def targets(self, servers: list[Server], urls: list[str]) -> Iterator[list[str]]:
+        with TemporaryDirectory() as folder, ExitStack() as keepers:
+            hosts = ",".join(map(self.address, range(NODES)))
+            words = f"--number 1 --host {hosts} --floating {','.join(self.floating)}".split()
+            init = [self.program, "init", "site", "--dir", folder, *words]
+            subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+            for node, url in enumerate(urls):
+                file = Path(folder, f"site-{node + 1}.keepalived.conf")
+                text = file.read_text().replace("eth0", self._names(node)[0])
+                file.write_text(text.replace("/8053", "/" + url.rpartition(":")[2]))
+                keepalived = f"keepalived -nP -f {file} -p {file}.pid -r {file}.vrrp".split()
+                keeper = subprocess.Popen(pinned(self.layout.nodes[node], *keepalived))
+                keepers.enter_context(keeper)
+                keepers.callback(keeper.terminate)
+            await_true("each address to reach its gateway", self._are_home, 60)
+            yield [f"{address}:53" for address in self.floating]
+
+    def _are_home(self) -> bool:
+        shown = (f"ip -br address show {self._names(node)[0]}".split() for node in range(NODES))
+        held = (re.findall(r"(\S+)/32", subprocess.check_output(each, text=True)) for each in shown)
+        return list(held) == [[address] for address in self.floating]
+
+
 def of(options: Namespace, layout: Layout) -> AbstractContextManager[Network]:
+    if getattr(options, "floating", False):
+        return Floating(layout, options.checkout / "bin/interisland").built()
     if options.veth or options.xdp:
         return Pairs(layout, options.xdp).built()
     return nullcontext(Network())

@@ -48,6 +48,13 @@ def late_percent(seconds, during):
     seen = Seen([row for here, _ in pipes for row in here.recv()])
     assert len(seen.rows) >= 0.99 * seconds * RATE, f"only {len(seen.rows)} lookups were sent"
     assert seen.unsafe() == (0, 0), "an answer was wrong"
+    began = min(row[2] for row in seen.rows)
+    late = collections.Counter(
+        (int(sent - began), ip, outcome)
+        for _, ip, sent, got, outcome, _ in seen.rows
+        if outcome != "ok" or got - sent > 0.05
+    )
+    print("late, by second and address:", *sorted(late.items()), sep="\n  ")
     return seen.late("lookup")
 
 
