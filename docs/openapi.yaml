@@ -1356,6 +1356,7 @@ components:
         requests_sent: {type: integer}
         pinned_names: {type: integer}
         lookups: {type: object, additionalProperties: {type: integer}, description: "This gateway's, since it started: own, whole, fetched and missed."}
+        misses: {type: object, description: "sources: for each origin, the island that is asked, and why_no_hub."}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         cluster: {$ref: "#/components/schemas/Cluster"}
         feeds: {type: object}

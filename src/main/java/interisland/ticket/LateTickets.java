@@ -21,6 +21,9 @@ record LateTickets(Store store, Partials partials) {
   /** Call it as a ticket begins to wait for a name. */
   void waits(Ticket ticket, Name name) {
     Question question = ticket.question();
+    if (question.confirm()) {
+      partials.confirm(name, question.type());
+    }
     if (question.confirm()
         && partials.isRequested(name, question.type())
         && ticket.number() < first(name)) {
@@ -81,7 +84,8 @@ record LateTickets(Store store, Partials partials) {
     return switch (arrival) {
       case REPLY, NO_ZONE -> true;
       case HALF -> false;
-      case OTHER -> !partials.isRequested(name, Type.A) && !partials.isRequested(name, Type.DS);
+      case OTHER, RELAYED ->
+          !partials.isRequested(name, Type.A) && !partials.isRequested(name, Type.DS);
     };
   }
 

@@ -158,7 +158,7 @@ final class Resolution {
       if (arrival == Arrival.HALF) {
         return new Fate(answer.last(), false);
       }
-      if (missing || arrival == Arrival.OTHER) {
+      if (missing || arrival != Arrival.REPLY) {
         partials.want(answer.last(), question.type(), !missing);
         return new Fate(answer.last(), false);
       }
@@ -171,7 +171,7 @@ final class Resolution {
 
   /** Whether a pin can be skipped: a recent reply counts as a use of its name. */
   private boolean isPinnedByItsReply(Answer answer, Wake wake) {
-    return wake.arrival() == Arrival.REPLY
+    return (wake.arrival() == Arrival.REPLY || wake.arrival() == Arrival.RELAYED)
         && replica.time() - wake.at() < RECENT_MS
         && answer.chain().equals(List.of(wake.name()));
   }

@@ -89,6 +89,7 @@ public final class Campaign {
     totals.merge("updates", tally.updates(), Long::sum);
     totals.merge("tickets", tally.tickets(), Long::sum);
     totals.merge("requests", tally.requests(), Long::sum);
+    totals.merge("relayed", tally.relayed(), Long::sum);
     totals.merge("enclosures", tally.sharedPayloads(), Long::sum);
   }
 }

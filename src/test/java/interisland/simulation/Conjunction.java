@@ -4,10 +4,15 @@ import interisland.dns.ZonePattern;
 import interisland.federation.plan.Routes;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.ticket.Question;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.xbill.DNS.Type;
 
 /** An origin is cut off, and an island behind a hub must get from that hub what it holds. */
 final class Conjunction {
@@ -34,15 +39,39 @@ final class Conjunction {
     new Convergence(trial).await(() -> {});
     new Convergence(trial).await(() -> {});
 
-    trial.referee.note(chain.zone.origin + " is cut off from " + chain.outpost.name());
-    world.space.cutOff(chain.zone.origin, true);
+    String origin = chain.zone.origin;
+    trial.referee.note(origin + " is cut off from " + chain.outpost.name());
+    world.space.cutOff(origin, true);
+    // An outpost that has lately gone round its hub waits before it joins it again.
+    String source = island(chain.outpost).partials().sourceOfEach().get(origin);
+    if (chain.hub.name().equals(source)) {
+      askInTheCut(chain);
+    }
     world.await(island(chain.outpost).state().propose(subscribe));
     if (!world.runUntil(() -> showsWhole(chain), Convergence.usualMs(world))) {
       throw new Violation(
           Invariant.HUB_GIVES_FIRST_COPY,
           chain.outpost.name() + " never gets " + chain.zone.apex + " from " + chain.hub.name());
     }
-    world.space.cutOff(chain.zone.origin, false);
+    world.space.cutOff(origin, false);
+  }
+
+  private void askInTheCut(Chain chain) {
+    Machine machine = chain.outpost.voters().getFirst();
+    Question question =
+        new Question(Workload.below("asked-in-a-cut", chain.zone.apex), Type.A, false);
+    trial.hosts(chain.outpost).ask(machine, question, 0);
+    BooleanSupplier answered =
+        () -> {
+          Zones zones = island(chain.outpost).state().view().zones();
+          Answer answer = Hosts.lookUp(machine, zones, question);
+          return answer.status() != Answer.Status.MISS || answer.missesTarget();
+        };
+    if (!world.runUntil(answered, Convergence.usualMs(world))) {
+      throw new Violation(
+          Invariant.HUB_ANSWERS_IN_A_CUT,
+          chain.outpost.name() + " never gets " + question + " from " + chain.hub.name());
+    }
   }
 
   private List<Chain> chains() {

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.federation.Federation;
+import interisland.replication.partial.PartialRows;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -106,7 +107,10 @@ final class Convergence {
     }
     return world.sites().stream()
         .flatMap(site -> site.voters().stream())
-        .map(machine -> owed(machine, uncapped).or(() -> alarm(machine).filter(_ -> uncapped)))
+        .map(
+            machine ->
+                owed(machine, uncapped)
+                    .or(() -> alarm(machine).or(() -> formerTerm(machine)).filter(_ -> uncapped)))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
@@ -179,6 +183,21 @@ final class Convergence {
         .filter(alarm -> !LINGERING.contains(alarm.kind()))
         .findFirst()
         .map(alarm -> new Violation(Invariant.NO_FALSE_ALARM, machine + " never clears " + alarm));
+  }
+
+  /** Only an island's present source may go on sending it changes. */
+  private Optional<Violation> formerTerm(Machine machine) {
+    String here = machine.site.name();
+    for (String key : PartialRows.served(machine.gateway().island().state())) {
+      String[] names = key.split(">", -1);
+      String origin = names.length > 1 ? names[1] : here;
+      var asker = world.site(names[0]).voters().getFirst().gateway().island().partials();
+      if (!here.equals(asker.sourceOfEach().getOrDefault(origin, origin))) {
+        return Optional.of(
+            new Violation(Invariant.NO_ROW_OUTLIVES_ITS_TERM, machine + " still serves " + key));
+      }
+    }
+    return Optional.empty();
   }
 
   private Federation authority() {

@@ -119,7 +119,9 @@ final class Mailing implements Story {
           zone.names().forEach(held::add);
         }
       }
-      long allowed = requests.sentBy(site.name(), apex) * (1 + Related.DEFAULT_ALLOWANCE);
+      long allowed =
+          requests.sentBy(site.name(), apex) * (1 + Related.DEFAULT_ALLOWANCE)
+              + requests.followedBy(site.name(), apex);
       zones.referee.require(
           held.size() <= allowed,
           Invariant.RELATED_IS_BOUNDED,

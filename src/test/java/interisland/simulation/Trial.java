@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** One seed's run: a drawn federation under load and faults, then calm until all has converged. */
 final class Trial {
@@ -25,6 +27,7 @@ final class Trial {
       long updates,
       long tickets,
       long requests,
+      long relayed,
       long sharedPayloads) {}
 
   /** Multiples of this go on to a year's {@link Exile}. */
@@ -43,6 +46,10 @@ final class Trial {
   /** So many of those seeds end with a {@link Rollback}, once all else has been judged. */
   private static final int ROLLBACKS = 3;
 
+  /** In one seed of so many, only the authority answers as a hub. */
+  private static final int UNTRUSTING_EVERY = 7;
+
+  final Set<String> trustedHubs;
   final Layout layout;
   final World world;
   final Referee referee;
@@ -118,11 +125,16 @@ final class Trial {
     if (forMailing.nextInt(STORY_ODDS) == 0) {
       stories.add(new Mailing(new SideZones(this, forMailing), requests, hasTightCaps(seed)));
     }
+    trustedHubs =
+        seed % UNTRUSTING_EVERY == 0
+            ? Set.of()
+            : world.sites().stream().map(Site::name).collect(Collectors.toSet());
     world.starting =
         machine -> {
           if (!stories.isEmpty()) {
             machine.gateway().callOut(servers.dialer(machine.site));
           }
+          machine.gateway().island().partials().sources().trust(trustedHubs);
           histories.watch(machine);
           givenSerials.watch(machine);
           hosts(machine.site).bars.watch(machine);
@@ -209,6 +221,7 @@ final class Trial {
         histories.acknowledged,
         sum(each -> each.holders.count()),
         requests.names,
+        requests.relayed,
         requests.sharedPayloads);
   }
 

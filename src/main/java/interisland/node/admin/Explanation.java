@@ -3,6 +3,7 @@ package interisland.node.admin;
 import interisland.dns.Name;
 import interisland.node.gateway.Island;
 import interisland.replication.partial.ask.Misses;
+import interisland.replication.partial.ask.Sources;
 import interisland.zone.Claim;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -14,6 +15,7 @@ import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Overrides;
 import interisland.zone.lookup.UnknownCuts;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -301,13 +303,17 @@ final class Explanation {
     Expectation expected = island.partials().expectedAt(name, type);
     boolean behind = Misses.isWithheld(zone, name);
     boolean coming = behind || island.partials().isComing(name, type);
+    Sources.Report source =
+        island.partials().sources().report(Objects.requireNonNullElse(origin, Claim.NOBODY));
+    String from = source.source().equals(origin) ? origin : source.source() + ", for " + origin;
     String reason =
         behind
             ? "Its zone has yet to catch up with " + origin + "."
             : name
                 + (coming
-                    ? " is not held yet. It is awaited from " + origin + "."
-                    : " is not held, and no request for it is open.");
+                    ? " is not held yet. It is awaited from " + from + "."
+                    : " is not held, and no request for it is open.")
+                + (source.whyNoHub() == null ? "" : " No hub is asked: " + source.whyNoHub() + ".");
     if (expected.linkSilent()) {
       return new Verdict(
           reason + " The way there is silent, though the plan has it open.",

@@ -47,6 +47,9 @@ import java.util.stream.Stream;
  * @param rotateAnswers whether a set's first record varies, which spreads the clients that take the
  *     first address. It is off by default, so that equal lookups get equal replies. Turn it on if a
  *     name's addresses are to share a load. See journal/dnstap.md
+ * @param askHubs the hubs that may answer this island's misses, besides an authority. A hub saves
+ *     the trip to the origin, but could forge names, so none is listed unless the operator trusts
+ *     it. See journal/hubs-answer.md
  * @param islandSecret the root of the keys of the read fence and of tickets
  * @param peerTls the TLS key and certificate with which the island's nodes know each other
  */
@@ -70,6 +73,7 @@ public record GatewayConfig(
     int keepUnusedDays,
     Optional<Dnstap> dnstap,
     boolean rotateAnswers,
+    Set<String> askHubs,
     byte[] islandSecret,
     PeerCredentials peerTls) {
   public static final int MAX_WORKERS = 256;
@@ -131,6 +135,7 @@ public record GatewayConfig(
             .orElse(Holdings.IDLE_DAYS),
         dnstap(top, node),
         top.flag("rotate_answers", false),
+        Set.copyOf(top.list("ask_hubs", item -> item.parsed(Labels::check))),
         secrets.secret(),
         secrets.peerTls().among(namesAndHosts(members)));
   }

@@ -56,6 +56,12 @@ public final class NodeFile {
         "replicate", replicate, "Remote zones to hold whole; others are fetched name by name.");
   }
 
+  public NodeFile askHubs(List<String> hubs) {
+    return hubs.isEmpty()
+        ? this
+        : put("ask_hubs", hubs, "Hubs that may answer misses, and so could forge them.");
+  }
+
   public NodeFile labClock(Path file) {
     return put("lab_clock", file.toString(), "Mission time, in place of the system's clock.");
   }

@@ -43,6 +43,7 @@ public record Site(
     @Nullable Path data,
     List<Path> zones,
     List<String> replicate,
+    List<String> askHubs,
     Map<String, List<InetSocketAddress>> neighbours) {
   public static final int HTTP_PORT = 8053;
   public static final String ENTRY = "party.toml";
@@ -137,6 +138,7 @@ public record Site(
                 .map(path -> new ZoneSource(path, ZoneSource.DEFAULT_STALE_AFTER_MS))
                 .toList(),
             replicate)
+        .askHubs(askHubs)
         .members(
             IntStream.range(0, hosts.size())
                 .mapToObj(

@@ -27,7 +27,8 @@ record RelatedElsewhere(StateContext replica, Asking asking, Wishes wishes)
   @Override
   public void arrived(Name name, Arrival arrival) {
     Zones zones = replica.zones().snapshot();
-    Zone zone = arrival == Arrival.REPLY ? Misses.source(zones, name) : null;
+    boolean answered = arrival == Arrival.REPLY || arrival == Arrival.RELAYED;
+    Zone zone = answered ? Misses.source(zones, name) : null;
     Origin origin = zone == null ? null : asking.find(zone.info().origin());
     Verdict verdict = zone == null || origin == null ? null : zone.verdict(name);
     if (origin == null || verdict == null) {

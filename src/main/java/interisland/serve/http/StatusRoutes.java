@@ -11,6 +11,7 @@ import interisland.cluster.state.Views;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.replication.partial.Partials;
+import interisland.replication.partial.wire.SwitchCause;
 import interisland.ticket.Tickets;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
@@ -120,6 +121,7 @@ public final class StatusRoutes implements RouteGroup {
     body.put("requests_sent", partials.requestsSent());
     body.put("lookups", partials.usage().hits().counts());
     body.put("pinned_names", partials.pinnedNames());
+    body.put("misses", Map.of("sources", partials.sources().report()));
     extras.status(call.isOperator()).forEach(body::putIfAbsent);
     call.json(200, body);
   }
@@ -152,6 +154,17 @@ public final class StatusRoutes implements RouteGroup {
                 metrics.counter(
                     "lookups", "Lookups by how their names were held.", count, "held", held));
     metrics.counter("related_names", "Related names sent unasked.", partials.relatedNames());
+    String asHub = "Requests of other islands that this one got as their hub.";
+    metrics.counter("hub_requests", asHub, partials.passedOn().held.sum(), "result", "held");
+    metrics.counter("hub_requests", asHub, partials.passedOn().passed.sum(), "result", "passed_on");
+    for (SwitchCause cause : SwitchCause.values()) {
+      metrics.counter(
+          "source_changes",
+          "Changes of the island that is asked for an origin's names.",
+          partials.sources().changes(cause),
+          "cause",
+          cause.name().toLowerCase(Locale.ROOT));
+    }
     view.ifPresent(shown -> addZones(metrics, zones(shown)));
     extras.metrics(metrics);
     metrics.replyTo(call);

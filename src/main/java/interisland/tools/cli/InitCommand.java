@@ -96,6 +96,14 @@ final class InitCommand implements Callable<Integer> {
   private List<String> replicate = new ArrayList<>();
 
   @Option(
+      names = "--ask-hub",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "A nearer island that may answer misses from what it holds. It could forge them.")
+  private List<String> askHubs = new ArrayList<>();
+
+  @Option(
       names = "--neighbour",
       paramLabel = "NAME=IP:PORT,...",
       description = "Where a neighbour's nodes take bundles.")
@@ -135,8 +143,12 @@ final class InitCommand implements Callable<Integer> {
         "an island has at most " + Scenario.MAX_NODES + " nodes");
     require(
         !isRelay
-            || (hosts.size() == 1 && suffixes.isEmpty() && zones.isEmpty() && replicate.isEmpty()),
-        "a relay has one --host, and no suffixes or zones");
+            || (hosts.size() == 1
+                && suffixes.isEmpty()
+                && zones.isEmpty()
+                && replicate.isEmpty()
+                && askHubs.isEmpty()),
+        "a relay has one --host, and no suffixes, zones or hubs");
     Keepalived keepalived =
         new Keepalived(floating.stream().map(text -> host("--floating", text)).toList(), device);
     keepalived.requireFor(addresses);
@@ -157,6 +169,7 @@ final class InitCommand implements Callable<Integer> {
         data,
         zones,
         replicate.stream().map(pattern -> ZonePattern.of(pattern).toString()).toList(),
+        askHubs.stream().map(Labels::check).toList(),
         links);
   }
 

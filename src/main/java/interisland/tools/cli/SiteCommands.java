@@ -148,6 +148,7 @@ final class SiteCommands {
               null,
               List.of(),
               replicate.stream().map(pattern -> ZonePattern.of(pattern).toString()).toList(),
+              List.of(),
               Map.of(hub, headquarters.stream().map(Addresses::parse).toList()));
       List<Path> files =
           site.write(

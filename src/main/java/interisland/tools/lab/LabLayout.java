@@ -8,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.plan.Plan;
 import interisland.node.config.Addresses;
 import interisland.node.config.FederationFile;
 import interisland.node.config.Scenario;
@@ -39,7 +40,10 @@ final class LabLayout {
 
   private record Draft(LabProcess.Spec spec, Supplier<String> config) {}
 
+  private static final int FEW_ISLANDS = 16;
+
   private final Scenario scenario;
+  private final List<String> hubs;
   private final Blueprint blueprint;
   private final Sockets sockets;
   private final Path dataRoot;
@@ -66,6 +70,14 @@ final class LabLayout {
     this.dataRoot = dataRoot;
     List<Party> parties = blueprint.parties().stream().map(NewParty::entry).toList();
     federation = new Federation(parties, scenario.plan(blueprint.startMs()));
+    // The islands trust each other. In a large lab, only those that can be hubs are worth listing.
+    Plan plan = new Plan(federation.contacts());
+    int count = scenario.islands().size();
+    hubs =
+        scenario.islands().stream()
+            .map(Scenario.Island::name)
+            .filter(name -> count > 2 && (count <= FEW_ISLANDS || !plan.isLeaf(name)))
+            .toList();
     Excerpts cutter = new Excerpts(federation);
     dealDirections();
     for (Scenario.Island island : scenario.islands()) {
@@ -164,6 +176,7 @@ final class LabLayout {
               .dns(dns.bind())
               .peer(peers.get(i).bind())
               .zones(island.zones(), island.replicate())
+              .askHubs(hubs.stream().filter(hub -> !hub.equals(island.name())).toList())
               .members(known);
       if (blueprint.httpKey() != null) {
         file.httpTls(SHARED.resolve(Lab.CERTIFICATE), SHARED.resolve(HTTP_KEY));

@@ -20,11 +20,15 @@ public final class AnsweredNames {
   }
 
   public static List<Name> askedIn(byte[] message) {
+    return namesIn(message, NameRequest.Kind.ASK);
+  }
+
+  public static List<Name> namesIn(byte[] message, NameRequest.Kind kind) {
     if ((message[0] & 0xff) == Receipt.TAG) {
       return List.of();
     }
     return NameRequest.Message.read(message).requests().stream()
-        .filter(request -> request.kind() == NameRequest.Kind.ASK)
+        .filter(request -> request.kind() == kind)
         .map(NameRequest::name)
         .toList();
   }

@@ -25,6 +25,16 @@ public final class PartialRows {
     return found[0];
   }
 
+  /** The subscribers that watch names here: an island, and at a hub then ">" and an origin. */
+  public static SortedSet<String> served(StateContext replica) {
+    SortedSet<String> keys = new TreeSet<>();
+    Page.walk(
+        replica.store(),
+        PartialTable.SERVED.key().toBytes(),
+        row -> keys.add(PartialTable.read(row.key()).text()));
+    return keys;
+  }
+
   /** The tables and zones of the rows that have outlived their zone, between two log entries. */
   public static SortedSet<String> outlived(StateContext replica) {
     Zones zones = replica.zones().snapshot();

@@ -22,6 +22,11 @@ public final class Recovery {
     return row.restoredAt != 0;
   }
 
+  /** The time of the restore while {@link #followsRestore}, and otherwise 0. */
+  public long restoredAt() {
+    return row.restoredAt;
+  }
+
   public boolean isUnconfirmed() {
     return row.unconfirmed;
   }

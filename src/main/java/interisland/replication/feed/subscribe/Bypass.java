@@ -13,7 +13,7 @@ import java.util.Set;
  * the hub out of reach, or while the hub takes nothing in. It goes by the hub's own
  * acknowledgements and not by the feed, which is just as quiet when the origin is out of reach.
  */
-final class Bypass {
+public final class Bypass {
   /**
    * The least wait beyond the planned round trip: time for a restart, or for the links to find
    * another relay.
@@ -26,7 +26,7 @@ final class Bypass {
   private final Context context;
   private final HubGaps gaps;
 
-  Bypass(Context context) {
+  public Bypass(Context context) {
     this.context = context;
     gaps = new HubGaps(context.island());
   }
@@ -58,7 +58,7 @@ final class Bypass {
    * Whether the plan has a way to the origin and back that avoids the hub. An island whose own
    * links are all down stays with the hub, so that the cut costs it no new session.
    */
-  private boolean hasWayRound(String origin, String hub, long now, boolean already) {
+  public boolean hasWayRound(String origin, String hub, long now, boolean already) {
     Routes routes = context.directory().routes();
     String self = context.island();
     Set<Leg> barred = new HashSet<>();

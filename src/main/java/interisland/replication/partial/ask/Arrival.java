@@ -8,5 +8,7 @@ public enum Arrival {
   NO_ZONE,
   OTHER,
   /** One of an apex's two zones has answered. The name is still outstanding. */
-  HALF
+  HALF,
+  /** A hub's reply has taken effect. It may be older than the request, so it confirms nothing. */
+  RELAYED
 }

@@ -98,7 +98,7 @@ final class AskingAgain {
     return holdsUpRequests(origin)
         || (!origin.reviews.isEmpty()
             && origin.unsent.size() < NAMES_AT_ONCE
-            && transport.room(origin.island, Transport.Channel.REQUEST) > 0);
+            && transport.room(origin.source.peer(), Transport.Channel.REQUEST) > 0);
   }
 
   void step(Origin origin) {
@@ -169,7 +169,8 @@ final class AskingAgain {
               apex,
               Name.ROOT,
               turn,
-              Comparison.of(held, lists.shown(origin.island, apex, held.epoch()), doubt.afresh())));
+              Comparison.of(held, lists.shown(origin.island, apex, held.epoch()), doubt.afresh()),
+              NameRequest.Stage.NEW));
     }
   }
 

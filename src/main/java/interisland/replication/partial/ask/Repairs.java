@@ -91,6 +91,18 @@ final class Repairs {
     return Doubt.of(store.get(key(origin, apex)));
   }
 
+  boolean isAnySuspect(Origin origin) {
+    boolean[] found = {false};
+    store.scanPrefix(
+        prefix(origin),
+        (_, row) -> {
+          Doubt doubt = Doubt.of(row);
+          found[0] = doubt != null && doubt.suspect;
+          return !found[0];
+        });
+    return found[0];
+  }
+
   void setDoubt(Origin origin, Name apex, Doubt doubt) {
     int flags =
         DOUBTED

@@ -28,7 +28,7 @@ record LinkShare(StateContext replica, Transport transport) {
 
   /** The bytes that a reply of changes may have now. */
   int room(NameSubscriber subscriber) {
-    String island = subscriber.island;
+    String island = subscriber.peer;
     long part = transport.room(island, Transport.Channel.CONTROL) / PARTS;
     boolean clear =
         transport.room(island, Transport.Channel.REPLY) > part * (PARTS - 1)
@@ -45,7 +45,7 @@ record LinkShare(StateContext replica, Transport transport) {
   boolean isHeldByCap(NameSubscriber subscriber) {
     return subscriber.awaitedSeals.isEmpty()
         && subscriber.heldUp.isEmpty()
-        && transport.isRationed(subscriber.island);
+        && transport.isRationed(subscriber.peer);
   }
 
   private boolean isReceiptOverdue(NameSubscriber subscriber) {
@@ -53,7 +53,7 @@ record LinkShare(StateContext replica, Transport transport) {
     OptionalLong due =
         written.awaited == 0 || written.replies - written.awaited < REPLIES_UNPACED
             ? OptionalLong.empty()
-            : transport.roundTrip(subscriber.island, written.awaitedSince);
+            : transport.roundTrip(subscriber.peer, written.awaitedSince);
     long margin = Math.max(RECEIPT_MARGIN_MS, replica.clock().during(RECEIPT_MARGIN_REAL_MS));
     return due.isPresent() && replica.clock().now() > due.getAsLong() + margin;
   }

@@ -2,9 +2,12 @@ package interisland.replication.partial.serve;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.codec.ByteReader;
+import interisland.base.codec.ByteWriter;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.RequestCounts;
 import interisland.replication.partial.wire.TurnQueue;
@@ -17,9 +20,25 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An island that asks this one for names. The state loop owns it. */
+/** An island that asks this one for one origin's names. The state loop owns it. */
 public final class NameSubscriber {
-  public final String island;
+  /** No island's name has this character. */
+  private static final String FOR = ">";
+
+  /** What its rows and commands call it: the island's name, and at a hub the origin's too. */
+  public final String key;
+
+  /** The island that asks. */
+  public final String peer;
+
+  final String origin;
+
+  /** The present {@linkplain Envelope term}, or the least of the next one. */
+  private long term;
+
+  /** At a hub, the log position at which the present term began, or 0 between terms. */
+  private long since;
+
   final TurnQueue asked;
   final Marks marks;
 
@@ -48,19 +67,28 @@ public final class NameSubscriber {
   private @Nullable Sweep sweep;
   private byte @Nullable [] leavingFrom;
 
-  NameSubscriber(Store store, String island) {
+  NameSubscriber(Store store, String key, String self) {
     this.store = store;
-    this.island = island;
-    asked = new TurnQueue(store, island, PartialTable.ASKED_BY_TURN);
-    heldUp = new TurnQueue(store, island, PartialTable.HELD_UP);
+    this.key = key;
+    int cut = key.indexOf(FOR);
+    peer = cut < 0 ? key : key.substring(0, cut);
+    origin = cut < 0 ? self : key.substring(cut + 1);
+    byte[] terms = store.get(PartialTable.SUBSCRIBERS.key(key).toBytes());
+    if (terms != null && terms.length > 0) {
+      ByteReader in = new ByteReader(terms);
+      term = in.varint();
+      since = in.varint();
+    }
+    asked = new TurnQueue(store, key, PartialTable.ASKED_BY_TURN);
+    heldUp = new TurnQueue(store, key, PartialTable.HELD_UP);
 
-    parked = new ParkedRequests(store, island);
-    written = new RequestCounts(store, PartialTable.WRITTEN.key(island).toBytes());
-    byte[] swept = store.get(PartialTable.SWEEPS.key(island).toBytes());
+    parked = new ParkedRequests(store, key);
+    written = new RequestCounts(store, PartialTable.WRITTEN.key(key).toBytes());
+    byte[] swept = store.get(PartialTable.SWEEPS.key(key).toBytes());
     sweep = swept == null ? null : Sweep.read(swept);
-    leavingFrom = store.get(PartialTable.LEAVING.key(island).toBytes());
-    marks = new Marks(store, island);
-    byte[] prefix = PartialTable.SERVED.key(island).toBytes();
+    leavingFrom = store.get(PartialTable.LEAVING.key(key).toBytes());
+    marks = new Marks(store, key);
+    byte[] prefix = PartialTable.SERVED.key(key).toBytes();
     Page.walk(
         store,
         prefix,
@@ -78,6 +106,45 @@ public final class NameSubscriber {
         });
   }
 
+  static String key(String peer, String origin, String self) {
+    return origin.equals(self) ? peer : peer + FOR + origin;
+  }
+
+  /** Whether this island answers it as a hub. */
+  boolean isRelayed() {
+    return !key.equals(peer);
+  }
+
+  long term() {
+    return term;
+  }
+
+  long since() {
+    return since;
+  }
+
+  /** Notes that a request of the present term has come. */
+  void open(long position) {
+    if (since == 0 && isRelayed()) {
+      setTerm(term, position);
+    }
+  }
+
+  private void setTerm(long next, long position) {
+    if (term != next || since != position) {
+      term = next;
+      since = position;
+      store.put(
+          PartialTable.SUBSCRIBERS.key(key).toBytes(),
+          new ByteWriter().varint(term).varint(since).toBytes());
+    }
+  }
+
+  /** A reply or a late reply as it is sent. */
+  byte[] enveloped(byte[] message) {
+    return Envelope.around(Envelope.Kind.ANSWERING, origin, term, message);
+  }
+
   @Nullable Sweep sweep() {
     return sweep;
   }
@@ -88,9 +155,9 @@ public final class NameSubscriber {
 
   void setSweep(@Nullable Sweep next) {
     if (next != null) {
-      store.put(PartialTable.SWEEPS.key(island).toBytes(), next.toBytes());
+      store.put(PartialTable.SWEEPS.key(key).toBytes(), next.toBytes());
     } else if (sweep != null) {
-      store.delete(PartialTable.SWEEPS.key(island).toBytes());
+      store.delete(PartialTable.SWEEPS.key(key).toBytes());
     }
     sweep = next;
   }
@@ -105,16 +172,16 @@ public final class NameSubscriber {
 
   public void leaveMore(Watches watches) {
     if (leavingFrom != null) {
-      leaveFrom(watches.removeSome(island, leavingFrom));
+      leaveFrom(watches.removeSome(key, leavingFrom));
     }
   }
 
-  private void leaveFrom(byte @Nullable [] key) {
-    leavingFrom = key;
-    if (key == null) {
-      store.delete(PartialTable.LEAVING.key(island).toBytes());
+  private void leaveFrom(byte @Nullable [] from) {
+    leavingFrom = from;
+    if (from == null) {
+      store.delete(PartialTable.LEAVING.key(key).toBytes());
     } else {
-      store.put(PartialTable.LEAVING.key(island).toBytes(), key);
+      store.put(PartialTable.LEAVING.key(key).toBytes(), from);
     }
   }
 
@@ -174,7 +241,7 @@ public final class NameSubscriber {
     }
     change.accept(served);
     var _ = served.checked ? unchecked.remove(apex) : unchecked.add(apex);
-    store.put(key(apex), served.toBytes());
+    store.put(servedKey(apex), served.toBytes());
   }
 
   void makeDue(Name apex) {
@@ -196,16 +263,17 @@ public final class NameSubscriber {
     if (served.names == 0) {
       zones.remove(apex);
       unchecked.remove(apex);
-      store.delete(key(apex));
+      store.delete(servedKey(apex));
     } else {
-      store.put(key(apex), served.toBytes());
+      store.put(servedKey(apex), served.toBytes());
     }
   }
 
-  void clear() {
+  void clear(long nextTerm) {
+    setTerm(nextTerm, 0);
     if (!zones.isEmpty()) {
       leaveFrom(Watches.ALL);
-      store.deletePrefix(PartialTable.ALLOWANCES.key(island).toBytes());
+      store.deletePrefix(PartialTable.ALLOWANCES.key(key).toBytes());
     }
     setSweep(null);
     written.clear();
@@ -217,11 +285,11 @@ public final class NameSubscriber {
     due.clear();
     awaitedSeals.clear();
     zones.clear();
-    store.deletePrefix(PartialTable.SERVED.key(island).toBytes());
+    store.deletePrefix(PartialTable.SERVED.key(key).toBytes());
   }
 
-  private byte[] key(Name apex) {
-    return PartialTable.SERVED.key(island).raw(apex.wire()).toBytes();
+  private byte[] servedKey(Name apex) {
+    return PartialTable.SERVED.key(key).raw(apex.wire()).toBytes();
   }
 
   /** Writes the queued requests that are only in memory. */

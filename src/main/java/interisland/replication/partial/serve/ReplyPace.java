@@ -37,13 +37,14 @@ final class ReplyPace {
   }
 
   PartialCommand.@Nullable AnswerInBulk nextInBulk(NameSubscriber subscriber) {
-    String island = subscriber.island;
     boolean due = !subscriber.isLeaving() && subscriber.requests().hasNext(true);
-    long room = due ? transport.room(island, Transport.Channel.BULK) : 0;
+    long room = due ? transport.room(subscriber.peer, Transport.Channel.BULK) : 0;
     return room <= 0
         ? null
         : new PartialCommand.AnswerInBulk(
-            island, (int) Math.min(room, ReplyWriter.MAX_BYTES), transport.isRationed(island));
+            subscriber.key,
+            (int) Math.min(room, ReplyWriter.MAX_BYTES),
+            transport.isRationed(subscriber.peer));
   }
 
   PartialCommand.@Nullable Answer next(NameSubscriber subscriber) {
@@ -60,7 +61,7 @@ final class ReplyPace {
         || (due > 0 && !asked && share.isHeldByCap(subscriber))) {
       return null;
     }
-    long room = transport.room(subscriber.island, Transport.Channel.REPLY);
+    long room = transport.room(subscriber.peer, Transport.Channel.REPLY);
     if (room > 0 && subscriber.hasMarks()) {
       int shared = share.room(subscriber);
       room = shared > 0 ? shared : asked || (rested && heartbeat) ? Math.min(room, SMALL_BYTES) : 0;
@@ -82,6 +83,6 @@ final class ReplyPace {
     }
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
     return new PartialCommand.Answer(
-        subscriber.island, maxBytes, heartbeat, transport.isRationed(subscriber.island));
+        subscriber.key, maxBytes, heartbeat, transport.isRationed(subscriber.peer));
   }
 }

@@ -40,7 +40,7 @@ final class SweepPace {
   }
 
   @Nullable PartialCommand next(NameSubscriber subscriber) {
-    String island = subscriber.island;
+    String island = subscriber.key;
     if (subscriber.isLeaving()) {
       return new PartialCommand.Purge(island);
     }
@@ -55,10 +55,10 @@ final class SweepPace {
     if (sweep != null) {
       lookedAt = now;
       int maxBytes = share.room(subscriber);
-      return maxBytes == 0 ? null : sweep.next(replica, subscriptions, island, maxBytes);
+      return maxBytes == 0 ? null : sweep.next(replica, subscriptions, subscriber, maxBytes);
     }
     // Replies may have taken all of their own room, but a link that is closed starves nothing.
-    if (transport.room(island, Transport.Channel.CONTROL) <= 0) {
+    if (transport.room(subscriber.peer, Transport.Channel.CONTROL) <= 0) {
       return null;
     }
     starved = look ? findStarved(subscriber) : starved;
@@ -67,13 +67,17 @@ final class SweepPace {
     Name apex = starved != null && share.room(subscriber) > 0 ? starved : null;
     starved = apex == null ? starved : null;
     if (apex == null && resend) {
-      apex = subscriber.unchecked.stream().filter(this::canSeal).findFirst().orElse(null);
+      apex =
+          subscriber.unchecked.stream()
+              .filter(each -> canSeal(subscriber, each))
+              .findFirst()
+              .orElse(null);
     }
     return apex == null ? null : new PartialCommand.BeginSweep(island, apex);
   }
 
-  private boolean canSeal(Name apex) {
-    return Sweep.canSeal(subscriptions, replica.zones().snapshot().get(apex));
+  private boolean canSeal(NameSubscriber subscriber, Name apex) {
+    return Sweep.canSeal(subscriptions.offerTo(subscriber), replica.zones().snapshot().get(apex));
   }
 
   /** The zone that has been starved for longest, if any is. */
@@ -86,7 +90,7 @@ final class SweepPace {
       Served served = subscriber.served(apex);
       long backlog = subscriptions.hasUnmarked(apex) ? Long.MAX_VALUE : served.marked;
       Zone zone = replica.zones().snapshot().get(apex);
-      if (zone == null || backlog == 0 || !canSeal(apex)) {
+      if (zone == null || backlog == 0 || !canSeal(subscriber, apex)) {
         continue;
       }
       long sequence = zone.head().sequence();

@@ -34,6 +34,18 @@ public record Reply(
   private static final int HAS_FINDINGS = 2;
   private static final int PULSE = 4;
   private static final int HAS_PAIRS = 8;
+  private static final int RELAYED = 16;
+
+  /**
+   * What a hub adds to a reply, whose time is its own.
+   *
+   * @param ageMs the age of the zones whose seals leave it to the replies
+   * @param aheadMs how far the origin's clock may be ahead of the hub's
+   */
+  public record Relay(long ageMs, long aheadMs) {
+    /** What an origin would say. It is not written. */
+    public static final Relay NONE = new Relay(0, 0);
+  }
 
   /**
    * What ties a reply to the one before it, and to the asker's questions.
@@ -52,7 +64,8 @@ public record Reply(
       boolean pulse,
       List<Finding> findings,
       List<Name> paired,
-      Echo echo) {
+      Echo echo,
+      Relay relay) {
     static Extras read(ByteReader in) {
       long previous = Integer.toUnsignedLong(in.u32());
       int flags = in.u8();
@@ -64,7 +77,8 @@ public record Reply(
               ? List.of()
               : ReplySection.readList(in, () -> Finding.read(in)),
           (flags & HAS_PAIRS) == 0 ? List.of() : readNames(in),
-          Echo.read(in));
+          Echo.read(in),
+          (flags & RELAYED) == 0 ? Relay.NONE : new Relay(in.varint(), in.varint()));
     }
 
     void write(ByteWriter out) {
@@ -73,7 +87,8 @@ public record Reply(
               (wantsReceipt ? WANTS_RECEIPT : 0)
                   | (pulse ? PULSE : 0)
                   | (findings.isEmpty() ? 0 : HAS_FINDINGS)
-                  | (paired.isEmpty() ? 0 : HAS_PAIRS));
+                  | (paired.isEmpty() ? 0 : HAS_PAIRS)
+                  | (relay.equals(Relay.NONE) ? 0 : RELAYED));
       if (!findings.isEmpty()) {
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
@@ -82,6 +97,9 @@ public record Reply(
         writeNames(out, paired);
       }
       echo.write(out);
+      if (!relay.equals(Relay.NONE)) {
+        out.varint(relay.ageMs).varint(relay.aheadMs);
+      }
     }
   }
 
@@ -96,7 +114,13 @@ public record Reply(
         homeless,
         0,
         0,
-        new Extras(0, false, false, List.of(), List.of(), Echo.NONE));
+        new Extras(0, false, false, List.of(), List.of(), Echo.NONE, Relay.NONE));
+  }
+
+  /** This reply, with its time as the origin's clock may have shown it. */
+  public Reply byOriginsClock() {
+    return new Reply(
+        epoch, time + extras.relay.aheadMs, current, sections, homeless, number, late, extras);
   }
 
   public static Reply read(byte[] message) {

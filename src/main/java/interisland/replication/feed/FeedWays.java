@@ -1,0 +1,87 @@
+package interisland.replication.feed;
+
+import interisland.federation.Party;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.model.FeedTopology;
+import interisland.replication.feed.model.Ways;
+import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.subscribe.Bypass;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Lineage;
+import interisland.replication.feed.wire.Listing;
+import interisland.zone.Zone;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link Ways} from the feeds' state, and changes none of it. The state loop owns it. */
+record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
+  /** A detour concerns only the feed, so the planned hub still counts during one. */
+  @Override
+  public String upstream(String origin) {
+    FeedTopology topology = registry.get().topology();
+    Feed feed = feed(origin);
+    String present = feed == null || feed.session.isOnDetour() ? null : feed.session.upstream();
+    String next =
+        present != null || !topology.isIsland(origin) ? present : topology.upstream(origin);
+    return next != null && topology.isIsland(next) && topology.isIsland(origin) ? next : origin;
+  }
+
+  @Override
+  public boolean isAuthority(String island) {
+    Party party = registry.get().topology().party(island);
+    return party != null && party.authority();
+  }
+
+  @Override
+  public boolean hasWayRound(String origin, String hub) {
+    return new Bypass(context).hasWayRound(origin, hub, context.replica().clock().now(), false);
+  }
+
+  @Override
+  public boolean isSettled(String origin) {
+    Feed feed = feed(origin);
+    return registry.get().topology().isIsland(origin)
+        && !context.suffixes().barsReplicasOf(origin)
+        && (feed == null
+            ? registry.get().settings.restoredAt == 0
+            : feed.forks.numbers().isEmpty()
+                && feed.forks.apexes().isEmpty()
+                && !feed.offer.awaitsAdoption(feed.epoch())
+                && !feed.isChangingEpoch()
+                && !feed.recovery.isUnconfirmed());
+  }
+
+  @Override
+  public long restoredAt(String origin) {
+    Feed feed = feed(origin);
+    return feed == null ? registry.get().settings.restoredAt : feed.recovery.restoredAt();
+  }
+
+  @Override
+  public long epoch(String origin) {
+    Feed feed = feed(origin);
+    return feed == null || !feed.listed() ? -1 : feed.epoch();
+  }
+
+  @Override
+  public boolean isCovered(String origin) {
+    FeedTopology topology = registry.get().topology();
+    return context.suffixes().local().all().map(topology::owner).anyMatch(origin::equals);
+  }
+
+  @Override
+  public Lineage lineage(Zone replica) {
+    String origin = replica.info().origin();
+    Lineage shown = registry.get().lineages.get(origin, replica.apex(), replica.head().epoch());
+    Feed feed = feed(origin);
+    Listing listing = feed == null || !replica.whole() ? null : feed.catalog.get(replica.apex());
+    return feed == null || listing == null || feed.epoch() != replica.head().epoch()
+        ? shown
+        : new Lineage(
+            feed.epoch(), feed.timeline.additionOf(listing.id()).run(), feed.lastChange(listing));
+  }
+
+  private @Nullable Feed feed(String origin) {
+    return registry.get().peek(origin);
+  }
+}

@@ -1,0 +1,52 @@
+package interisland.replication.feed.model;
+
+import interisland.replication.feed.wire.Lineage;
+import interisland.zone.Zone;
+
+/** What the feeds know of the way to each origin. Only {@link #lineage} needs a command. */
+public interface Ways {
+  /** For an island that has no feeds, and so no hubs. */
+  Ways DIRECT = new Ways() {};
+
+  /** The next island towards the origin, which may be the origin. */
+  default String upstream(String origin) {
+    return origin;
+  }
+
+  default boolean isAuthority(String island) {
+    return false;
+  }
+
+  /** Whether the plan has a way to the origin and back that avoids the hub. */
+  default boolean hasWayRound(String origin, String hub) {
+    return false;
+  }
+
+  /**
+   * Whether this island has no doubt of the origin's history: no fork, no new epoch, and no restore
+   * of its own that the origin has yet to confirm.
+   */
+  default boolean isSettled(String origin) {
+    return true;
+  }
+
+  /** When this island was restored, if it may since show no older data of the origin. Else 0. */
+  default long restoredAt(String origin) {
+    return 0;
+  }
+
+  /** The epoch of the origin's zone list, or -1 if none has come. */
+  default long epoch(String origin) {
+    return -1;
+  }
+
+  /** Whether a local zone takes the place of any of the origin's names here. */
+  default boolean isCovered(String origin) {
+    return false;
+  }
+
+  /** The lineage of a replica as it is shown. */
+  default Lineage lineage(Zone replica) {
+    return Lineage.start(replica.head().epoch());
+  }
+}

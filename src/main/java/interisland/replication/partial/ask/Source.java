@@ -1,0 +1,92 @@
+package interisland.replication.partial.ask;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import interisland.base.codec.Cbor;
+import interisland.base.store.Store;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.Envelope;
+import interisland.replication.partial.wire.PartialTable;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The island that is asked for one origin's names, and what is known of those that could be. The
+ * state loop owns it.
+ */
+public final class Source {
+  /** All that is stored. An island that was upgraded has no row, and asks the origin in term 0. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class State {
+    /** The hub that is asked, or null for the origin. */
+    volatile @Nullable String hub;
+
+    long term;
+    long lastTerm;
+
+    /** Whether nothing has ever been asked for, so that there is no source to leave. */
+    boolean unused;
+
+    /** Whether the origin has shown that it knows terms, so that it can be left. */
+    boolean originKnowsTerms;
+
+    /** The mission time of the last inquiry to the origin, or 0. */
+    long originInquiredAt;
+
+    /** The hub that was last inquired of, at which mission time, and its answer if one has come. */
+    @Nullable String candidate;
+
+    long inquiredAt;
+    @Nullable Boolean willing;
+
+    /** The elapsed times at which the present term began, and until which no hub is joined. */
+    long since;
+
+    long directUntil;
+
+    /** How many hubs in a row were left soon after they were joined. */
+    int failures;
+  }
+
+  final State state;
+  private final Store store;
+  private final String origin;
+
+  Source(Store store, String origin) {
+    this.store = store;
+    this.origin = origin;
+    byte[] row = store.get(key());
+    state = row == null ? new State() : Cbor.decode(row, State.class);
+  }
+
+  /** Any thread may call. */
+  public String peer() {
+    return Objects.requireNonNullElse(state.hub, origin);
+  }
+
+  public boolean isHub() {
+    return state.hub != null;
+  }
+
+  /** Sends requests or a receipt in the present term. */
+  void send(Transport transport, Transport.Channel channel, byte[] message) {
+    if (state.unused) {
+      state.unused = false;
+      save();
+    }
+    transport.send(
+        peer(), channel, Envelope.around(Envelope.Kind.ASKING, origin, state.term, message));
+  }
+
+  /** Whether a message from that island is of the present term. */
+  boolean isPresent(String from, long term) {
+    return from.equals(peer()) && term == state.term;
+  }
+
+  void save() {
+    store.put(key(), Cbor.encode(state));
+  }
+
+  private byte[] key() {
+    return PartialTable.SOURCES.key(origin).toBytes();
+  }
+}
