@@ -232,11 +232,9 @@ public final class ReplicatedState {
    * them as this node is to keep them.
    */
   Effects redo(Effects effects) {
-    ByteReader in = effects.contents();
-    int from = in.skip(in.count(in.remaining()));
-    List<FiledValue> places =
-        store.redo(effects.bytes(), from, in.position(), effects.copyValues());
-    byte[] changes = in.raw(effects.end() - in.position());
+    byte[] writes = effects.writes();
+    List<FiledValue> places = store.redo(writes, 0, writes.length, effects.copyValues());
+    byte[] changes = effects.changes();
     if (draft != null) {
       draft.machine().redo(changes);
     } else {

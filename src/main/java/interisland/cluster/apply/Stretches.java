@@ -104,7 +104,7 @@ final class Stretches {
 
   /** A stretch of twice the usual limit has a last entry that passes the limit by itself. */
   private static boolean endsEverywhere(Effects stretch) {
-    return stretch.to().position() % MAX_ENTRIES == 0 || stretch.size() >= 2 * MAX_BYTES;
+    return stretch.to().position() % MAX_ENTRIES == 0 || stretch.plainSize() >= 2 * MAX_BYTES;
   }
 
   private void keep(Effects effects) {

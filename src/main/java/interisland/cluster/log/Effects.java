@@ -1,5 +1,6 @@
 package interisland.cluster.log;
 
+import interisland.base.codec.Compression;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.FiledValue;
@@ -14,9 +15,9 @@ import java.util.zip.CRC32C;
  * What a stretch of committed entries did to the state. Redoing that is quicker than applying the
  * entries, and gives the same state on any node that stands at its start.
  *
- * <p>A frame is its length, a CRC-32C of the cluster and the rest, the format (2), the position
+ * <p>A frame is its length, a CRC-32C of the cluster and the rest, the format (3), the position
  * before the stretch and the size of its filed values (4, 4, 1, 8 and 4 bytes). Then come the
- * places of those values, the mark after the stretch, the store's writes after their length, and
+ * places of those values, the mark after the stretch, the store's writes after their count and lengths, and
  * the machine's own changes. On disk a frame stands alone, since the store has written the values.
  * In a message they follow it.
  *
@@ -34,7 +35,11 @@ public record Effects(
   static final int HEADER_BYTES = 21;
 
   private static final int CHECKED_FROM = 8;
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** More writes are compressed. A fleet's mostly repeat each other, and shrink tenfold. */
+  private static final int PLAIN_WRITES_BYTES = 2048;
+
   private static final long WEIGHT_OF_A_WRITE = 160;
 
   /** A filed value is only copied, which is this many times quicker than redoing other bytes. */
@@ -53,13 +58,21 @@ public record Effects(
       List<FiledValue> values,
       ByteWriter writes,
       byte[] changes) {
+    byte[] plain = writes.toBytes();
+    byte[] packed = plain.length > PLAIN_WRITES_BYTES ? Compression.compress(plain, 1) : plain;
+    byte[] stored = packed.length < plain.length ? packed : plain;
+    ByteWriter sizes =
+        new ByteWriter()
+            .varint(NotedWrites.count(plain, 0, plain.length))
+            .varint(plain.length)
+            .varint(stored.length);
     return of(
         cluster,
         from,
         to,
         values,
-        ByteBuffer.wrap(new ByteWriter().varint(writes.size()).toBytes()),
-        ByteBuffer.wrap(writes.array(), 0, writes.size()),
+        ByteBuffer.wrap(sizes.toBytes()),
+        ByteBuffer.wrap(stored),
         ByteBuffer.wrap(changes));
   }
 
@@ -143,6 +156,16 @@ public record Effects(
     return length + size(values);
   }
 
+  /** As {@link #size}, if the store's writes were not compressed. */
+  public int plainSize() {
+    return plainLength() + size(values);
+  }
+
+  private int plainLength() {
+    Layout layout = layout();
+    return length + layout.plainBytes - (layout.to - layout.from);
+  }
+
   /** What these effects cost to fetch and redo, in bytes. */
   public long weight() {
     return weightOfFrame() + size(values);
@@ -154,9 +177,7 @@ public record Effects(
   }
 
   private long weightOfFrame() {
-    ByteReader in = contents();
-    int writes = in.skip(in.count(in.remaining()));
-    long weight = length + WEIGHT_OF_A_WRITE * NotedWrites.count(bytes, writes, in.position());
+    long weight = plainLength() + WEIGHT_OF_A_WRITE * layout().writes;
     for (FiledValue value : values) {
       weight += value.isCompressed() ? value.plainLength() / COMPRESSED_BYTES_A_BYTE : 0;
     }
@@ -167,11 +188,28 @@ public record Effects(
     return ByteBuffer.wrap(bytes, start, length);
   }
 
-  /** Reads the store's writes, after their length, and then the machine's changes. */
-  public ByteReader contents() {
+  /** The store's writes, as {@link NotedWrites} has them. */
+  public byte[] writes() {
+    Layout layout = layout();
+    byte[] stored = Arrays.copyOfRange(bytes, layout.from, layout.to);
+    return stored.length == layout.plainBytes ? stored : Compression.decompress(stored, layout.plainBytes);
+  }
+
+  /** The machine's own changes. */
+  public byte[] changes() {
+    return Arrays.copyOfRange(bytes, layout().to, end());
+  }
+
+  /** How many writes there are, their plain size, and where they lie in the bytes. */
+  private record Layout(int writes, int plainBytes, int from, int to) {}
+
+  private Layout layout() {
     ByteReader in = new ByteReader(bytes);
     in.skip(writesAt);
-    return in;
+    int writes = in.count(Integer.MAX_VALUE);
+    int plainBytes = in.count(Integer.MAX_VALUE);
+    int from = in.skip(in.count(in.remaining()));
+    return new Layout(writes, plainBytes, from, in.position());
   }
 
   /** Where the frame ends in its bytes. */
