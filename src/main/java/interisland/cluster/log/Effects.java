@@ -1,8 +1,8 @@
 package interisland.cluster.log;
 
-import interisland.base.codec.Compression;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.Compression;
 import interisland.base.store.FiledValue;
 import interisland.base.store.NotedWrites;
 import java.nio.ByteBuffer;
@@ -17,9 +17,9 @@ import java.util.zip.CRC32C;
  *
  * <p>A frame is its length, a CRC-32C of the cluster and the rest, the format (3), the position
  * before the stretch and the size of its filed values (4, 4, 1, 8 and 4 bytes). Then come the
- * places of those values, the mark after the stretch, the store's writes after their count and lengths, and
- * the machine's own changes. On disk a frame stands alone, since the store has written the values.
- * In a message they follow it.
+ * places of those values, the mark after the stretch, the store's writes after their count and
+ * lengths, and the machine's own changes. On disk a frame stands alone, since the store has written
+ * the values. In a message they follow it.
  *
  * @param values where the node that made the frame has the values that the stretch filed
  * @param bytes holds the frame, perhaps among others
@@ -192,7 +192,9 @@ public record Effects(
   public byte[] writes() {
     Layout layout = layout();
     byte[] stored = Arrays.copyOfRange(bytes, layout.from, layout.to);
-    return stored.length == layout.plainBytes ? stored : Compression.decompress(stored, layout.plainBytes);
+    return stored.length == layout.plainBytes
+        ? stored
+        : Compression.decompress(stored, layout.plainBytes);
   }
 
   /** The machine's own changes. */

@@ -14,6 +14,7 @@ import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
 import interisland.dtn.link.custody.Notices;
 import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.custody.ProgressDraft;
 import interisland.dtn.link.custody.Transit;
 import interisland.dtn.link.frame.Arrival;
 import interisland.dtn.link.frame.Frame;
@@ -146,7 +147,7 @@ public final class Link {
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicInteger leadsQueued = new AtomicInteger();
   private Topology topology;
-  private Progress progress = Progress.none();
+  private ProgressDraft progress = new ProgressDraft();
   private List<String> reportedSilent = List.of();
   private String lastTidied = "";
   private boolean leading;
@@ -211,7 +212,7 @@ public final class Link {
               leading = true;
               budgets.clear();
               spent.clear();
-              progress = Progress.none();
+              progress = new ProgressDraft();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
                   snapshot.flights().stream()
@@ -1025,6 +1026,7 @@ public final class Link {
       if (choice.passTime(now)) {
         replan();
       }
+      progress.passTurn();
       reportProgress();
       backlog.retryUnrouted();
       tickIn(0);
@@ -1085,18 +1087,20 @@ public final class Link {
   private void reportProgress() {
     List<String> silent = backlog.silent();
     List<Progress.Release> astray = backlog.takeAstray(MAX_ASTRAY);
+    boolean crowded =
+        topology.routes().plan().neighbourCount(topology.self()) > Timing.FEW_NEIGHBOURS;
+    Progress taken = crowded ? progress.takeOverdue() : progress.takeAll();
     Progress all =
         new Progress(
-            progress.begun(),
-            progress.ended(),
-            progress.released(),
+            taken.begun(),
+            taken.ended(),
+            taken.released(),
             astray,
             astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
             spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
     spent.clear();
     if (!all.isEmpty()) {
       reportedSilent = silent;
-      progress = Progress.none();
       keeper.progressed(all);
     }
   }

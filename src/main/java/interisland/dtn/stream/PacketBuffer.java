@@ -61,12 +61,6 @@ final class PacketBuffer implements Link.Keeper {
 
   private static final long LULL_MS = 250;
 
-  /**
-   * Each neighbour past these adds to the gathering of what no host waits for. A fleet's
-   * acknowledgements and heartbeats would otherwise take a log entry each.
-   */
-  private static final int FEW_NEIGHBOURS = 16;
-
   private record Id(String neighbour, int session, long sequence) {
     static Id of(Arrival arrival) {
       return new Id(arrival.neighbour(), arrival.session(), arrival.sequence());
@@ -181,9 +175,13 @@ final class PacketBuffer implements Link.Keeper {
     }
   }
 
+  /**
+   * Each neighbour past a few adds to the gathering of what no host waits for. A fleet's
+   * acknowledgements and heartbeats would otherwise take a log entry each.
+   */
   private long gatherMs(Line line) {
     Topology known = topology.get();
-    int crowd = known.routes().plan().neighbourCount(known.self()) - FEW_NEIGHBOURS;
+    int crowd = known.routes().plan().neighbourCount(known.self()) - Timing.FEW_NEIGHBOURS;
     long crowdMs =
         (long) (Math.min(Timing.MAX_CROWD_GATHER_MS, GATHER_MS * crowd) / replica.clock().speed());
     return line.awaited

@@ -17,6 +17,10 @@ final class PeerStreams {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Ranges unacknowledged = new Ranges();
 
+    /** Those of them that only {@link SharedBodies} has, and the outbox does not. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public Ranges onlyShared = new Ranges();
+
     /** When the first unacknowledged fragment became the first, or was last sent again. */
     public long stalledSince;
 

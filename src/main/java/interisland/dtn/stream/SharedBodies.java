@@ -107,6 +107,7 @@ final class SharedBodies {
         shareKey(them.island, channel, end),
         new Share(streams.next, end, head, digest, length, cut).toBytes());
     streams.shares++;
+    streams.onlyShared.add(streams.next, end);
     for (; streams.next < end; streams.next++) {
       streams.addFragment(Packet.MAX_BYTES);
     }

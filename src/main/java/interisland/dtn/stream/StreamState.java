@@ -216,6 +216,7 @@ final class StreamState {
       PeerStreams them, Transport.Channel channel, long number) {
     byte[] stored = replica.store().get(outboxKey(them, channel, number));
     if (stored == null) {
+      them.on(channel).onlyShared.remove(number, number + 1);
       return putInOutbox(them, correspondents.bodies.fragment(them, channel, number));
     }
     byte[] bytes = Arrays.copyOfRange(stored, 1, stored.length);
@@ -514,13 +515,25 @@ final class StreamState {
       long settled = them.on(channel).settled();
       for (Ranges.Run kept : Ranges.read(ack.channels().get(channel.code())).runs()) {
         for (Ranges.Run run : them.on(channel).unacknowledged.remove(kept.from(), kept.to())) {
-          Custody.deleteRun(replica.store(), number -> outboxKey(them, channel, number), run);
+          dropFromOutbox(them, channel, run);
         }
       }
       if (them.on(channel).settled() > settled) {
         them.on(channel).advanced(replica.time());
         correspondents.bodies.release(them, channel, settled, them.on(channel).settled());
       }
+    }
+  }
+
+  private void dropFromOutbox(PeerStreams them, Transport.Channel channel, Ranges.Run run) {
+    Ranges stored = new Ranges();
+    stored.add(run.from(), run.to());
+    them.on(channel)
+        .onlyShared
+        .remove(run.from(), run.to())
+        .forEach(shared -> stored.remove(shared.from(), shared.to()));
+    for (Ranges.Run each : stored.runs()) {
+      Custody.deleteRun(replica.store(), number -> outboxKey(them, channel, number), each);
     }
   }
 

@@ -114,8 +114,12 @@ public final class Custody {
 
   /** Writes the lanes' tables of contents. Packets added since the last flush go in a crash. */
   public void flush() {
-    changed.forEach(lane -> store.put(key(SHELVES, lane).toBytes(), Cbor.encode(shelf(lane))));
+    changed.forEach(this::save);
     changed.clear();
+  }
+
+  private void save(CustodyQueue lane) {
+    store.put(key(SHELVES, lane).toBytes(), Cbor.encode(shelf(lane)));
   }
 
   public boolean hasRoom(CustodyQueue lane) {
@@ -225,8 +229,13 @@ public final class Custody {
   }
 
   public void apply(Progress progress) {
-    flush(); // a crash must not keep a flight, and then give its indexes to other packets
-    progress.begun().forEach(flight -> store.put(key(flight), Cbor.encode(flight)));
+    for (Flight flight : progress.begun()) {
+      // A crash must not keep a flight, and then give its indexes to other packets.
+      if (changed.remove(flight.lane())) {
+        save(flight.lane());
+      }
+      store.put(key(flight), Cbor.encode(flight));
+    }
     release(progress.released());
     progress.ended().forEach(flight -> store.delete(key(flight)));
     progress.spent().forEach(this::raise);

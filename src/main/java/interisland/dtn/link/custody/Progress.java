@@ -3,7 +3,6 @@ package interisland.dtn.link.custody;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +32,6 @@ public record Progress(
 
   /** The packets of a lane from one index up to, and not including, another. */
   public record Release(CustodyQueue lane, long from, long to) {}
-
-  public static Progress none() {
-    return new Progress(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-  }
 
   /** What still holds if the sender has been replaced. */
   public Progress ofDeposed() {

@@ -13,7 +13,7 @@ import interisland.dtn.link.coding.SpareSchedule;
 import interisland.dtn.link.custody.Custody;
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
-import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.custody.ProgressDraft;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Ranges;
@@ -101,7 +101,7 @@ public final class HopSender implements OutboundSession.Outcomes {
   private final Custody custody;
   private final Backlog backlog;
   private final CodingMemory memory;
-  private final Supplier<Progress> progress;
+  private final Supplier<ProgressDraft> progress;
   private final Redundancy redundancy = new Redundancy();
   private final LossRecord shown = new LossRecord();
   private final SpareSchedule schedule = new SpareSchedule();
@@ -166,7 +166,7 @@ public final class HopSender implements OutboundSession.Outcomes {
       Custody custody,
       Backlog backlog,
       CodingMemory memory,
-      Supplier<Progress> progress) {
+      Supplier<ProgressDraft> progress) {
     this.neighbour = neighbour;
     this.custody = custody;
     this.backlog = backlog;
@@ -842,25 +842,23 @@ public final class HopSender implements OutboundSession.Outcomes {
 
   @Override
   public void begun(Flight flight) {
-    progress.get().begun().add(flight);
+    progress.get().begun(flight);
   }
 
   @Override
   public void ended(Flight flight) {
-    if (!progress.get().begun().remove(flight)) {
-      progress.get().ended().add(flight);
-    }
+    progress.get().ended(flight);
   }
 
   @Override
   public void released(CustodyQueue lane, long from, long to) {
     rate.confirmed(to - from);
-    progress.get().released().add(new Progress.Release(lane, from, to));
+    progress.get().released(lane, from, to);
   }
 
   @Override
   public void confirmedLate(CustodyQueue lane, long from, long to) {
-    progress.get().released().add(new Progress.Release(lane, from, to));
+    progress.get().released(lane, from, to);
   }
 
   @Override

@@ -27,6 +27,9 @@ public final class Timing {
   /** How long a node with many neighbours may gather what no host waits for, before it logs it. */
   public static final long MAX_CROWD_GATHER_MS = 500;
 
+  /** A party with more neighbours takes care that each costs its log little. */
+  public static final int FEW_NEIGHBOURS = 16;
+
   private static final int FEW_PACKETS = 2;
   private static final long MARGIN_MS = 3000;
   private static final long MARGIN_REAL_MS = 1500;

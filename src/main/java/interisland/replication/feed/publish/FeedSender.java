@@ -44,6 +44,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -202,7 +203,8 @@ public final class FeedSender {
       read.clear();
       Map<List<Object>, Alike> messages = new LinkedHashMap<>();
       for (FeedSubscriber subscriber : unlisted.isEmpty() ? List.copyOf(waiting) : unlisted) {
-        Pipeline.Plan plan = plan(feed, subscriber, round.hasRoom(subscriber, SessionStream.BULK));
+        Pipeline.Plan plan =
+            plan(feed, subscriber, () -> round.hasRoom(subscriber, SessionStream.BULK));
         if (plan == null) {
           waiting.remove(subscriber);
         } else {
@@ -264,7 +266,8 @@ public final class FeedSender {
     return subscriber.pipeline.listSent(subscriber) != feed.heartbeat.version();
   }
 
-  private Pipeline.@Nullable Plan plan(Feed feed, FeedSubscriber subscriber, boolean bulkDrained) {
+  private Pipeline.@Nullable Plan plan(
+      Feed feed, FeedSubscriber subscriber, BooleanSupplier bulkDrained) {
     FeedSubscriber.State state = subscriber.state;
     SignedHeartbeat beat = feed.heartbeat.signed();
     long listSent = subscriber.pipeline.listSent(subscriber);
@@ -340,7 +343,7 @@ public final class FeedSender {
       FeedSubscriber subscriber,
       Map<Long, Cursor.Spot> planned,
       List<Long> owedCopies,
-      boolean bulkDrained) {
+      BooleanSupplier bulkDrained) {
     Pipeline pipeline = subscriber.pipeline;
     List<Stretch> stretches = new ArrayList<>();
     long room = SEGMENT_BYTES;
@@ -375,7 +378,7 @@ public final class FeedSender {
         continue;
       }
       // Behind queued bulk, this zone's transactions would hold up the whole quick lane.
-      if (pipeline.hasBulk(id) || (cursor.bulkMessages() > 0 && !bulkDrained)) {
+      if (pipeline.hasBulk(id) || (cursor.bulkMessages() > 0 && !bulkDrained.getAsBoolean())) {
         continue;
       }
       if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
@@ -569,7 +572,7 @@ public final class FeedSender {
       FeedSubscriber subscriber,
       Map<Long, Cursor.Spot> planned,
       List<Long> owed,
-      boolean bulkDrained) {
+      BooleanSupplier bulkDrained) {
     List<FeedCommand.Move> moves = new ArrayList<>();
     Proofs<FeedMessage.CopyEnd> proofs = new Proofs<>(feed.seals);
     long bytes = 0;
@@ -594,7 +597,7 @@ public final class FeedSender {
     if (!moves.isEmpty()) {
       return copyEnds(feed, SessionStream.QUICK, moves, bytes, proofs);
     }
-    if (large == Cursor.NONE || !bulkDrained) {
+    if (large == Cursor.NONE || !bulkDrained.getAsBoolean()) {
       return null;
     }
 
