@@ -25,6 +25,9 @@ final class TableZone implements Zone {
   /** A builder's contents, which the first editor to install them may go on changing. */
   private @Nullable Contents unclaimed;
 
+  /** The builder of a version that is only for reading, until it has made one to be served. */
+  private @Nullable ZoneBuilder unindexed;
+
   /** The file of small zones that this version was last saved in. */
   volatile @Nullable OwnFile savedAs;
 
@@ -40,6 +43,16 @@ final class TableZone implements Zone {
 
   synchronized void offer(Contents contents) {
     unclaimed = contents;
+  }
+
+  synchronized void offer(ZoneBuilder builder) {
+    unindexed = builder;
+  }
+
+  synchronized @Nullable ZoneBuilder claimBuilder() {
+    ZoneBuilder builder = unindexed;
+    unindexed = null;
+    return builder;
   }
 
   /** Contents equal to this version's, which nobody else will change. */

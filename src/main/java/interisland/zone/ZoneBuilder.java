@@ -90,8 +90,9 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
 
   @Override
   public Zone finish(Consumer<Zone> reader) {
-    reader.accept(finishForReading());
-    return index();
+    Zone read = finishForReading();
+    reader.accept(read);
+    return forServing(read);
   }
 
   private Zone index() {
@@ -106,7 +107,18 @@ public final class ZoneBuilder implements ZoneEditor.Builder {
    */
   public Zone finishForReading() {
     complete();
-    return version(contents.writer().latest());
+    TableZone zone = version(contents.writer().latest());
+    zone.offer(this);
+    return zone;
+  }
+
+  /**
+   * Gives what {@link #finish} would have, for a zone of {@link #finishForReading}. Other threads
+   * may go on reading that. Any other zone comes back as it is.
+   */
+  public static Zone forServing(Zone zone) {
+    ZoneBuilder builder = ((TableZone) zone).claimBuilder();
+    return builder == null ? zone : builder.index();
   }
 
   private TableZone version(NameTable table) {

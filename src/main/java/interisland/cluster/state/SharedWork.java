@@ -37,6 +37,11 @@ public final class SharedWork<T> {
     }
   }
 
+  /** Ends with the work, even if that fails. */
+  public CompletableFuture<?> ended() {
+    return done.handle((_, _) -> true);
+  }
+
   void run() {
     Supplier<T> work = unbegun.getAndSet(null);
     if (work != null) {

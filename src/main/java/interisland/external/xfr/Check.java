@@ -22,7 +22,6 @@ import interisland.external.xfr.TransferReader.Whole;
 import interisland.origin.zones.HeapShare;
 import interisland.origin.zones.ZoneDifference;
 import interisland.zone.Zone;
-import interisland.zone.delta.CopyCodec;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -411,12 +410,11 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> beginUnconfirmed(Zone earlier) {
-    Iterator<byte[]> parts = CopyCodec.encodeQuickly(earlier);
     return completedFuture(earlier)
         .thenComposeAsync(
             _ ->
                 upstream.zones.objection(earlier) == null
-                    ? install(parts, 0)
+                    ? install(earlier, 0)
                     : completedFuture(false),
             replica.loop());
   }
@@ -549,8 +547,7 @@ final class Check {
         ours == null
             || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
-      return inBackground(() -> CopyCodec.encodeQuickly(theirs))
-          .thenComposeAsync(parts -> install(parts, beganAt), replica.loop());
+      return install(theirs, beganAt);
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
@@ -561,6 +558,13 @@ final class Check {
                         && serial(theirs) != serial(requireNonNull(ours))
                     ? stage(ours, theirs, true)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> install(Zone zone, long confirmedAt) {
+    return inBackground(() -> upstream.zones.copies.propose(zone))
+        .thenCompose(
+            proposal ->
+                install(proposal.parts(), confirmedAt).whenComplete((_, _) -> proposal.close()));
   }
 
   private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {

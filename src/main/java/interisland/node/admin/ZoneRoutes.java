@@ -30,6 +30,7 @@ import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
 import interisland.origin.zones.Provenance;
+import interisland.origin.zones.Uploads;
 import interisland.origin.zones.ZoneDifference;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.serve.http.Call;
@@ -38,7 +39,6 @@ import interisland.serve.http.Router;
 import interisland.zone.Admission;
 import interisland.zone.LargeSets;
 import interisland.zone.Zone;
-import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.Base;
 import interisland.zone.file.ZoneText;
 import interisland.zone.journal.Author;
@@ -235,16 +235,18 @@ public final class ZoneRoutes implements RouteGroup {
       boolean hidden) {
     Name apex = zone.apex();
     long upload = random.nextLong();
-    int parts =
-        orders.give(
-            CopyCodec.encodeQuickly(zone),
-            (index, part, last) ->
-                new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
-    awaitBuilding(apex);
-    permit.run();
-    return orders.give(
-        new OwnZoneCommand.Install(
-            apex, upload, parts, bound, keepSerial, base, local, !local && !awaited, hidden));
+    try (Uploads.Proposal proposal = island.ownZones().propose(zone)) {
+      int parts =
+          orders.give(
+              proposal.parts(),
+              (index, part, last) ->
+                  new OwnZoneCommand.Part(apex, upload, index, part, last, keepSerial, local));
+      awaitBuilding(apex);
+      permit.run();
+      return orders.give(
+          new OwnZoneCommand.Install(
+              apex, upload, parts, bound, keepSerial, base, local, !local && !awaited, hidden));
+    }
   }
 
   /** Other nodes get half as long again as this one took, since their state loops would wait. */

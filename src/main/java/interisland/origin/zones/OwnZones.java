@@ -158,6 +158,11 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     return 0;
   }
 
+  /** See {@link Uploads#propose}. */
+  public Uploads.Proposal propose(Zone zone) {
+    return uploads.propose(zone);
+  }
+
   /** Ends once this node has built an upload whose last part it has applied. */
   public CompletableFuture<?> built(Name apex) {
     return uploads.built(apex);

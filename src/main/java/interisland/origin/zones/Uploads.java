@@ -5,10 +5,14 @@ import interisland.base.codec.Cbor;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.origin.serial.Numbering;
+import interisland.zone.Zone;
+import interisland.zone.delta.CopyCodec;
 import interisland.zone.journal.Ledger;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The state loop owns it.
  */
 public final class Uploads {
+  /** A smaller zone is built again in a few milliseconds. */
+  private static final int LEAST_REUSED_NAMES = 1000;
+
   /** An upload's id, and how many of its parts are stored. */
   public record Upload(long id, int parts) {}
 
@@ -24,6 +31,9 @@ public final class Uploads {
   private final Function<Name, ByteWriter> uploadKey;
   private final Function<Name, ByteWriter> partsPrefix;
   private final Map<Name, StoredUpload> underWay = new HashMap<>();
+
+  /** What this node is proposing. It only saves time, and any thread may change it. */
+  private final Map<Name, OwnParts> proposed = new ConcurrentHashMap<>();
 
   public Uploads(
       StateContext replica,
@@ -36,6 +46,30 @@ public final class Uploads {
 
   public void reload() {
     underWay.clear();
+    proposed.clear();
+  }
+
+  /** A zone's parts on their way to the log. Close it once they are installed, or given up. */
+  public record Proposal(Iterator<byte[]> parts, Runnable end) implements AutoCloseable {
+    @Override
+    public void close() {
+      end.run();
+    }
+  }
+
+  /**
+   * Cuts a checked zone into parts. A lone gateway then installs that very zone, in half the time
+   * and memory. With peers it builds as they do, which tells it how long they need. Any thread may
+   * call.
+   */
+  public Proposal propose(Zone zone) {
+    if (zone.size() < LEAST_REUSED_NAMES || !replica.isAlone()) {
+      return new Proposal(CopyCodec.encodeQuickly(zone), () -> {});
+    }
+    Name apex = zone.apex();
+    OwnParts parts = new OwnParts(zone, replica.background());
+    proposed.put(apex, parts);
+    return new Proposal(parts, () -> proposed.remove(apex, parts));
   }
 
   public @Nullable Upload stored(Name apex) {
@@ -54,6 +88,10 @@ public final class Uploads {
 
   /** Ends once this node has built an upload whose last part it has applied. */
   public CompletableFuture<?> built(Name apex) {
+    OwnParts own = proposed.get(apex);
+    if (own != null && own.areStored()) {
+      return own.built();
+    }
     StoredUpload known = underWay.get(apex);
     return known == null ? CompletableFuture.completedFuture(true) : known.built();
   }
@@ -71,12 +109,18 @@ public final class Uploads {
     Upload after = new Upload(before.id(), before.parts() + 1);
     replica.store().put(uploadKey.apply(apex).toBytes(), Cbor.encode(after));
     at(apex).append(before.parts(), part);
-    at(apex).buildAhead(apex, numbering, after.parts(), last);
+    OwnParts own = proposed.get(apex);
+    if (own == null || !own.recognise(before.parts(), part)) {
+      at(apex).buildAhead(apex, numbering, after.parts(), last);
+    }
   }
 
   /** The zone of a whole upload. */
   public Ledger.Copy result(Name apex, Upload upload, @Nullable Numbering numbering) {
-    return at(apex).finish(apex, numbering, upload.parts());
+    OwnParts own = proposed.remove(apex);
+    return own != null && own.areStored()
+        ? own.result(numbering)
+        : at(apex).finish(apex, numbering, upload.parts());
   }
 
   private StoredUpload at(Name apex) {

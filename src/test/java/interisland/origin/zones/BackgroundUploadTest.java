@@ -1,5 +1,7 @@
 package interisland.origin.zones;
 
+import interisland.zone.journal.Ledger;
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +80,48 @@ class BackgroundUploadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 2})
+  void aLoneGatewayInstallsTheZoneThatItCheckedUnlessItRestarts(int restartAfter) {
+    Node node = new Node();
+    for (int serial = 1; serial <= 2; serial++) {
+      Zone checked = zone(0).finishForReading();
+      try (Uploads.Proposal proposal = node.zones.propose(checked)) {
+        int count = 0;
+        for (Iterator<byte[]> parts = proposal.parts(); parts.hasNext(); count++) {
+          node.give(new OwnZoneCommand.Part(EARTH, 7, count, parts.next(), !parts.hasNext(), false));
+          if (count == restartAfter) {
+            node.zones.reload();
+          }
+        }
+        node.give(new OwnZoneCommand.Install(EARTH, 7, count, 1000, false, null));
+      }
+
+      byte[] digest = Ledger.Copy.of(checked).withSerial(serial).digest();
+      assertThat(node.zone().head().digest()).isEqualTo(digest);
+      assertThat(Ledger.Copy.of(node.zone()).digest()).isEqualTo(digest);
+      assertThat(ZoneBuilder.forServing(checked)).as("its builder is used up").isSameAs(checked);
+      node.give(new OwnZoneCommand.Remove(EARTH));
+    }
+  }
+
+  @Test
+  void butNotIfTheLogBringsAnotherUpload() {
+    Node node = new Node();
+    try (Uploads.Proposal proposal = node.zones.propose(zone(1).finishForReading())) {
+      int count = 0;
+      for (Iterator<byte[]> parts = proposal.parts(); parts.hasNext(); count++) {
+        node.give(new OwnZoneCommand.Part(EARTH, 7, count, parts.next(), !parts.hasNext(), false));
+      }
+      for (int index = 0; index < 3; index++) {
+        node.give(new OwnZoneCommand.Part(EARTH, 8, index, PARTS.get(index), index == 2, false));
+      }
+      node.give(new OwnZoneCommand.Install(EARTH, 8, 3, 1000, false, null));
+    }
+
+    assertThat(Ledger.Copy.of(node.zone()).digest()).isEqualTo(Ledger.Copy.of(zone(0).finish()).digest());
+  }
+
   @Test
   void anInstallNeedsItsOwnUpload() {
     Node node = new Node();
@@ -88,14 +132,18 @@ class BackgroundUploadTest {
   }
 
   private static List<byte[]> parts() {
+    List<byte[]> parts = new ArrayList<>();
+    CopyCodec.encode(zone(0).finish()).forEachRemaining(parts::add);
+    return parts;
+  }
+
+  private static ZoneBuilder zone(int address) {
     ZoneBuilder builder = new ZoneBuilder(EARTH);
     builder.add(RecordText.parse("earth. 60 IN SOA ns.test. ops.test. 1 600 60 3600 60"));
     builder.add(RecordText.parse("earth. 60 IN NS ns.test."));
     for (int i = 0; i < NAMES; i++) {
-      builder.add(new Rr(Name.of(i + ".earth."), Type.A, 60, new byte[4]));
+      builder.add(new Rr(Name.of(i + ".earth."), Type.A, 60, new byte[] {0, 0, 0, (byte) address}));
     }
-    List<byte[]> parts = new ArrayList<>();
-    CopyCodec.encode(builder.finish()).forEachRemaining(parts::add);
-    return parts;
+    return builder;
   }
 }
