@@ -68,16 +68,25 @@ class CheckpointScheduleTest {
 
   @Test
   void aLullKeepsTheRestAfterACheckpoint() {
-    CheckpointSchedule schedule = schedule(0, "zones", 1);
+    CheckpointSchedule schedule = schedule(0, "zones", 150);
     CheckpointSchedule.Attempt slow = schedule.begun(loop.nanos());
     scheduler.runFor(1000);
     schedule.written(slow, 2);
-    replayMs = 100;
+    replayMs = 300;
     schedule.applied(1);
     scheduler.runFor(8000);
     assertThat(schedule.isDue(3, true, false)).isFalse();
     scheduler.runFor(1500);
     assertThat(schedule.isDue(3, true, false)).isTrue();
+  }
+
+  @Test
+  void aLullIsNotWorthACheckpointThatSparesLittle() {
+    CheckpointSchedule schedule = schedule(0, "zones", 1);
+    replayMs = 150;
+    schedule.applied(1);
+    scheduler.runFor(60_000);
+    assertThat(schedule.isDue(2, true, false)).isFalse();
   }
 
   private CheckpointSchedule schedule(int member, String file, long megabytes) {
