@@ -15,6 +15,7 @@ import interisland.zone.journal.Weigher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +28,15 @@ record Advances(Source source, long beganAt, NameRoom room) {
 
   /**
    * Puts a few deltas, or a part of one, in each command, so that other commands pass between them.
+   * Each is encoded when its turn comes.
    *
    * @param current whether the last delta makes the zone equal to the primary's
    */
-  List<UpstreamCommand> commands(
+  List<Supplier<UpstreamCommand>> commands(
       int from, List<Delta> theirs, boolean current, @Nullable Zone ours) {
     List<Delta> deltas =
         ours == null ? theirs : theirs.stream().map(new HeldSpellings(ours)::respell).toList();
-    List<UpstreamCommand> commands = new ArrayList<>();
+    List<Supplier<UpstreamCommand>> commands = new ArrayList<>();
     Weigher weigher = new Weigher();
     long[] weights = deltas.stream().mapToLong(delta -> weigh(delta, weigher, ours)).toArray();
     for (int first = 0, next = 0; first < deltas.size(); first = next) {
@@ -50,7 +52,9 @@ record Advances(Source source, long beganAt, NameRoom room) {
         edits += 1 + deltas.get(next).deletes().size() + deltas.get(next).adds().size();
         weight += weights[next];
       }
-      commands.add(advance(serial, deltas.subList(first, next), current && next == deltas.size()));
+      List<Delta> some = deltas.subList(first, next);
+      boolean last = next == deltas.size();
+      commands.add(() -> advance(serial, some, current && last));
     }
     return commands;
   }
@@ -60,16 +64,23 @@ record Advances(Source source, long beganAt, NameRoom room) {
     return bytes > Pieces.BYTES ? bytes : weigher.weigh(ours, delta.deletes(), delta.adds());
   }
 
-  private List<UpstreamCommand> parts(
+  private List<Supplier<UpstreamCommand>> parts(
       int serial, Delta delta, boolean current, @Nullable Zone ours) {
     boolean follows = ours != null && Serials.of(requireNonNull(ours.soa())) == serial;
     room.requireToPropose(ours, delta.deletes(), delta.adds());
     List<Pieces.Part> parts = Pieces.cut(delta.deletes(), delta.adds(), ours);
-    List<UpstreamCommand> commands = new ArrayList<>();
+    Rr soa = delta.soa();
+    List<Supplier<UpstreamCommand>> commands = new ArrayList<>();
     for (Pieces.Part part : parts) {
-      boolean last = commands.size() == parts.size() - 1;
-      var advance = advance(serial, delta.soa(), part, follows ? ours : null, last && current);
-      commands.add(new UpstreamCommand.Part(advance, beganAt, commands.size(), last));
+      int index = commands.size();
+      boolean last = index == parts.size() - 1;
+      commands.add(
+          () ->
+              new UpstreamCommand.Part(
+                  advance(serial, soa, part, follows ? ours : null, last && current),
+                  beganAt,
+                  index,
+                  last));
     }
     return commands;
   }

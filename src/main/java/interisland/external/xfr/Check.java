@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.CommandSeries;
+import interisland.cluster.state.SharedWork;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -313,7 +314,7 @@ final class Check {
 
   private CompletableFuture<Boolean> step(Zone ours, List<Delta> deltas) {
     return inBackground(() -> advances.commands(serial(ours), deltas, false, ours))
-        .thenCompose(this::proposeInTurn);
+        .thenCompose(this::proposeSteps);
   }
 
   /** Whether the check ends with this failure of an IXFR, and does not turn to the whole copy. */
@@ -551,7 +552,7 @@ final class Check {
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
-            commands -> commands.isEmpty() ? completedFuture(true) : proposeInTurn(commands))
+            commands -> commands.isEmpty() ? completedFuture(true) : proposeSteps(commands))
         .exceptionallyCompose(
             failure ->
                 isRefusal(failure, Refusal.Reason.TOO_LARGE)
@@ -585,7 +586,7 @@ final class Check {
     return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
   }
 
-  private List<UpstreamCommand> replace(Zone ours, Zone theirs, boolean audit) {
+  private List<Supplier<UpstreamCommand>> replace(Zone ours, Zone theirs, boolean audit) {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(serial(theirs), Serials.of(soa));
     heap.release();
@@ -599,7 +600,7 @@ final class Check {
     if (delta.isPresent()) {
       return advances.commands(Serials.of(soa), List.of(delta.get()), true, ours);
     }
-    return audit ? List.of() : List.of(advances.advance(Serials.of(soa), List.of(), true));
+    return audit ? List.of() : List.of(() -> advances.advance(Serials.of(soa), List.of(), true));
   }
 
   /** Whether only TTLs and the case of names differ, which a sound IXFR may leave out. */
@@ -616,9 +617,17 @@ final class Check {
     Zone ours = upstream.zones.get(apex);
     Rr reached = deltas.getLast().soa();
     return inBackground(
-            () ->
-                advances.commands(from, new IxfrAdmission(apex, ours).admit(deltas), current, ours))
-        .thenCompose(this::proposeInTurn)
+            () -> {
+              var admitting =
+                  SharedWork.begin(
+                      replica.background(), () -> new IxfrAdmission(apex, ours).admit(deltas));
+              try {
+                return advances.commands(from, deltas, current, ours);
+              } finally {
+                var _ = admitting.result();
+              }
+            })
+        .thenCompose(this::proposeSteps)
         .thenComposeAsync(
             _ -> current ? completedFuture(false) : takeSteps(reached), replica.loop());
   }
@@ -670,6 +679,13 @@ final class Check {
               return CompletableFuture.failedFuture(FollowedZones.overtaken());
             },
             replica.loop());
+  }
+
+  /** Each of these checks that it follows the last, so several may be under way. */
+  private CompletableFuture<Boolean> proposeSteps(List<Supplier<UpstreamCommand>> commands) {
+    return CommandSeries.propose(
+            replica, index -> index < commands.size() ? commands.get(index).get() : null)
+        .thenApply(_ -> false);
   }
 
   private CompletableFuture<Boolean> proposeInTurn(Collection<UpstreamCommand> commands) {

@@ -1,7 +1,5 @@
 package interisland.origin.zones;
 
-import interisland.zone.journal.Ledger;
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +14,10 @@ import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneTables;
 import interisland.zone.delta.CopyCodec;
 import interisland.zone.file.RecordText;
+import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +89,8 @@ class BackgroundUploadTest {
       try (Uploads.Proposal proposal = node.zones.propose(checked)) {
         int count = 0;
         for (Iterator<byte[]> parts = proposal.parts(); parts.hasNext(); count++) {
-          node.give(new OwnZoneCommand.Part(EARTH, 7, count, parts.next(), !parts.hasNext(), false));
+          node.give(
+              new OwnZoneCommand.Part(EARTH, 7, count, parts.next(), !parts.hasNext(), false));
           if (count == restartAfter) {
             node.zones.reload();
           }
@@ -119,7 +120,8 @@ class BackgroundUploadTest {
       node.give(new OwnZoneCommand.Install(EARTH, 8, 3, 1000, false, null));
     }
 
-    assertThat(Ledger.Copy.of(node.zone()).digest()).isEqualTo(Ledger.Copy.of(zone(0).finish()).digest());
+    assertThat(Ledger.Copy.of(node.zone()).digest())
+        .isEqualTo(Ledger.Copy.of(zone(0).finish()).digest());
   }
 
   @Test
