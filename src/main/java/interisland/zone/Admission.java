@@ -79,7 +79,7 @@ public final class Admission {
         checkApart(owner, Type.DNAME, Type.NS, added, all);
       }
       for (int type : new int[] {RESINFO, Type.NSEC3PARAM}) {
-        if (has(added, type) && all.stream().filter(other -> other.type() == type).count() > 1) {
+        if (has(added, type) && hasSeveral(all, type)) {
           throw refusal(owner, "has more than one " + Rdata.typeName(type) + " record");
         }
       }
@@ -96,8 +96,9 @@ public final class Admission {
     Set<Integer> types = new HashSet<>();
     Map<Rr, Rr> spellings = new HashMap<>();
     for (Rr record : added) {
-      if (Rdata.keepsCase(record.type())) {
-        types.add(record.type());
+      int type = record.type();
+      if (Rdata.keepsCase(type) && (types.contains(type) || hasSeveral(all, type))) {
+        types.add(type);
         spellings.put(withoutCase(record), record);
       }
     }
@@ -110,6 +111,14 @@ public final class Admission {
                 .formatted(Rdata.typeName(record.type())));
       }
     }
+  }
+
+  private static boolean hasSeveral(List<Rr> records, int type) {
+    int found = 0;
+    for (int i = 0; i < records.size() && found < 2; i++) {
+      found += records.get(i).type() == type ? 1 : 0;
+    }
+    return found == 2;
   }
 
   private static Rr withoutCase(Rr record) {
