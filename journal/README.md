@@ -166,6 +166,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [spare-repair](spare-repair.md) | filling an idle link with repair, for unplanned cuts |
 | [directory-excerpts](directory-excerpts.md) | how a site hears only what concerns it, and still denies no name wrongly |
 | [forgotten-joins](forgotten-joins.md) | what a restored headquarters holds back until it knows every site again |
+| [cheap-sites](cheap-sites.md) | compressed effects, and flights that stay out of the log |
 | [fleet-at-size](fleet-at-size.md) | a day of 2,000 sites, simulated and on separate machines |
 | [fleet-costs](fleet-costs.md) | silent sites, joins, and storing a change once for 2,000 sites |
 | [lone-messages](lone-messages.md) | one bundle for a lone message, repeated at growing ages |

@@ -119,13 +119,30 @@ A primary's copy of only one part still comes in one command, and is built witho
 - **A compressed twin first had the name of 0.4's plain one,** so after the switch a useless twin could have counted. An independent reading found that. Its name now ends in `.zst`.
 - **zstd's level 1** missed most repeated signatures in a piece of history.
 - **Blob files for the log** would end its rewriting for every island. `salvage` would have to learn to read them, so it was not tried.
-- **Reusing the zone that was built for checking,** on the node that took it, would save about 0.7 s. Only a lone gateway would gain, and a command's result would rest on more than the log. It was not built.
+- **Reusing the zone that was built for checking,** on the node that took it, would save about 0.7 s. Only a lone gateway would gain, and a command's result would rest on more than the log. It was built [later](#one-building-and-no-turns).
 
 ## What it costs
 
 - The parts of a signed copy are smaller and less tightly packed. What that adds on a link was not measured. Unsigned copies are as before.
 - A secondary must read 64 KiB, not 16, within its time limit for one message. A transfer may be up to 6% longer.
 - Each piece of a large transaction is compressed on the state loop. That was not timed on a drain.
+
+## One building, and no turns
+
+A timeline of each thread showed that the jobs ran as stages, one after another, and left most cores idle.
+
+- **A lone gateway installs the zone that it checked.** It indexes and digests that while the parts go through the log. The result rests on the log after all, since each applied part's checksum must be that of a part which it made. Otherwise, as after a restart, it builds from the parts. With peers it builds as before, since its own time tells it how long they need.
+- **A primary's large delta** is judged while it is cut, and each part is encoded while earlier ones are applied.
+
+| 200,000 signed names, one run each on busy cores | before | after | Knot |
+|---|---|---|---|
+| `zone add`, s | 4.9 | 4.3 | 1.1 to 1.2 |
+| AXFR in, s | 4.3 | 3.7 | 0.7 to 0.8 |
+| its background threads' CPU, s | 3.3 | 2.6 | |
+| re-signing, s | 10.5 | 8.4 | 2.2 to 2.7 |
+
+**All three still miss three times Knot's time.** A fresh process spends 2.4 s of CPU compiling in each. In an AXFR, one thread builds for 1.7 s, and only then do the parts take 1.1 s through the log.
+A re-signing takes 4.5 s on the state loop, and 36% of that keeps the index of expiry times. Keeping only the earliest would need a scan of the zone whenever a signer has renewed those, and was not built.
 
 ## What is left
 

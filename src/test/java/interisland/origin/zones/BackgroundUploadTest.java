@@ -83,7 +83,7 @@ class BackgroundUploadTest {
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 2})
   void aLoneGatewayInstallsTheZoneThatItCheckedUnlessItRestarts(int restartAfter) {
-    Node node = new Node();
+    Node node = lone();
     for (int serial = 1; serial <= 2; serial++) {
       Zone checked = zone(0).finishForReading();
       try (Uploads.Proposal proposal = node.zones.propose(checked)) {
@@ -108,7 +108,7 @@ class BackgroundUploadTest {
 
   @Test
   void butNotIfTheLogBringsAnotherUpload() {
-    Node node = new Node();
+    Node node = lone();
     try (Uploads.Proposal proposal = node.zones.propose(zone(1).finishForReading())) {
       int count = 0;
       for (Iterator<byte[]> parts = proposal.parts(); parts.hasNext(); count++) {
@@ -131,6 +131,13 @@ class BackgroundUploadTest {
     node.give(new OwnZoneCommand.Part(EARTH, 8, 0, PARTS.getFirst(), false, false));
     assertThatThrownBy(() -> node.give(new OwnZoneCommand.Install(EARTH, 7, 1, 1000, false, null)))
         .hasMessageContaining("another has begun");
+  }
+
+  /** A node knows its voters from its first entry on. */
+  private static Node lone() {
+    Node node = new Node();
+    node.replica.entry(() -> {});
+    return node;
   }
 
   private static List<byte[]> parts() {
