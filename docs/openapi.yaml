@@ -1504,7 +1504,7 @@ components:
         site: {type: string}
         silent: {type: boolean}
         heard_at: {type: integer, description: "Mission milliseconds, or 0."}
-        behind_since: {type: [integer, "null"], description: "Since when it has lacked changes without confirming any."}
+        behind_since: {type: [integer, "null"], description: "Since when it has lacked changes without confirming any, or has been out of reach for longer than a staleness bound."}
         backlog_bytes: {type: integer}
         month_bytes: {type: integer}
     Followed:

@@ -40,15 +40,16 @@ export function showBacklog(status, plan) {
   const heard = (time) => (time ? `${duration((now - time) / 1000)} ago` : "never");
   const { origins, subscribers } = status.feeds;
   const lightTimes = lightTimesOf(status, plan);
+  const ages = oldestZones(status);
   const work = (origin) => origin.transactions_behind + origin.staged_bytes;
   show(
     "backlog",
     ...limited(
-      ["From", "Last heartbeat", "Still to come"],
+      ["From", "Oldest zone", "Still to come"],
       origins.toSorted((a, b) => work(b) - work(a)),
       (origin) => [
         origin.origin,
-        heard(origin.last_heartbeat),
+        ages.has(origin.origin) ? duration(ages.get(origin.origin)) : "–",
         text(
           "",
           progress(origin, status, now, isOverdue(origin, status, lightTimes)),
@@ -70,6 +71,15 @@ export function showBacklog(status, plan) {
   );
 }
 
+/** For each origin, the age of its oldest zone in seconds, as the table of zones gives it. */
+function oldestZones({ zones }) {
+  const ages = new Map();
+  for (const { origin, age_s } of zones.filter((zone) => zone.age_s !== null)) {
+    ages.set(origin, Math.max(age_s, ages.get(origin) ?? 0));
+  }
+  return ages;
+}
+
 /**
  * A heartbeat tells only of what was written before it, and newer ones may wait at a relay. The
  * estimate is from the rate seen since this page first saw the drain.
@@ -87,7 +97,7 @@ function progress(origin, status, now, overdue) {
     }
     return overdue
       ? text("warn", "unknown until the next heartbeat")
-      : text("faint", "nothing as of that heartbeat");
+      : text("faint", "nothing as of the last heartbeat");
   }
   if (overdue) {
     drains.delete(origin.origin);

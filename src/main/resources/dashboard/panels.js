@@ -51,6 +51,7 @@ export function showSites(status) {
   document.getElementById("fleet").hidden = sites.length < 2;
   const since = (ms) => duration((Date.parse(time) - ms) / 1000);
   const wanted = document.getElementById("site-filter").value.trim().toLowerCase();
+  const standing = (site) => (site.silent ? text("warn", "unknown") : text("faint", "current"));
   const behind = count(sites.filter((site) => site.behind_since).length);
   const silent = count(sites.filter((site) => site.silent).length);
   const bytes = sites.reduce((sum, site) => sum + site.month_bytes, 0);
@@ -65,7 +66,7 @@ export function showSites(status) {
         site.site,
         site.silent ? text("bad", "silent") : "ok",
         site.heard_at ? `${since(heardAt(status, site.site))} ago` : "never",
-        site.behind_since ? text("warn", since(site.behind_since)) : text("faint", "current"),
+        site.behind_since ? text("warn", since(site.behind_since)) : standing(site),
         metric(site.month_bytes, "B"),
       ],
     ),

@@ -105,6 +105,23 @@ class FleetOperatorTest {
   }
 
   @Test
+  void andOneThatIsSilentPastTheBoundThoughNothingHasChanged() {
+    world.run(40_000);
+    long boundMs =
+        fleet.leader().gateway().fence().latest().zones().get(Fleet.SHARED).info().staleAfterMs();
+    fleet.cutOff(site, true);
+    world.run(boundMs / 2);
+    assertThat(sites()).allMatch(each -> each.behindSince() == null);
+
+    world.run(boundMs / 2 + 60_000);
+
+    assertThat(sites())
+        .filteredOn(each -> each.behindSince() != null)
+        .extracting(SiteStatus::site)
+        .containsExactly(site.name());
+  }
+
+  @Test
   void andOneWhoseSilenceARestartBetweenContactsHasForgotten() {
     world.run(40_000);
     IntStream.range(0, 10)

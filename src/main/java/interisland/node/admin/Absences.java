@@ -4,6 +4,7 @@ import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.health.Health;
 import interisland.replication.feed.FeedStatus;
+import interisland.replication.feed.Pulse;
 import interisland.zone.ZoneInfo;
 import java.util.HashMap;
 import java.util.List;
@@ -57,18 +58,20 @@ final class Absences {
       List<Alarm> found,
       Supplier<List<FeedStatus.Origin>> origins,
       Supplier<Stream<ZoneInfo>> replicas,
+      Reach reach,
       long now) {
     Set<String> silent = found.stream().map(Alarm::subject).collect(Collectors.toSet());
     if (silent.containsAll(shownAt.keySet())) {
       backAt.clear();
       return List.of();
     }
+    List<FeedStatus.Origin> feeds = origins.get();
     List<String> behind =
-        origins.get().stream()
+        feeds.stream()
             .filter(
                 each -> shownAt.containsKey(each.origin()) || shownAt.containsKey(each.upstream()))
             .filter(each -> !silent.contains(each.origin()) && !silent.contains(each.upstream()))
-            .filter(each -> each.offeredEpoch() == null && lags(each, replicas, now))
+            .filter(each -> each.offeredEpoch() == null && lags(each, feeds, replicas, reach, now))
             .map(FeedStatus.Origin::origin)
             .toList();
     backAt
@@ -82,12 +85,21 @@ final class Absences {
   }
 
   /**
-   * Whether announced changes are missing, or the last heartbeat is of the outage, and too old to
-   * freshen a zone.
+   * Whether announced changes are missing, or the last heartbeat is of the outage. That one ends it
+   * only if it is the newest that could have come, and freshens the zones. Any other may be one of
+   * many in a backlog.
    */
-  private boolean lags(FeedStatus.Origin feed, Supplier<Stream<ZoneInfo>> replicas, long now) {
+  private boolean lags(
+      FeedStatus.Origin feed,
+      List<FeedStatus.Origin> feeds,
+      Supplier<Stream<ZoneInfo>> replicas,
+      Reach reach,
+      long now) {
     long since = backAt.computeIfAbsent(feed.origin(), _ -> now);
+    Pulse last = new Pulse(feed.origin(), feed.upstream(), feed.lastHeartbeat());
+    long sharing = feeds.stream().filter(each -> each.upstream().equals(last.upstream())).count();
     return feed.behind().stream().anyMatch(lag -> lag.held() != null && !lag.forked())
+        || reach.isSuperseded(last, sharing, since)
         || replicas
             .get()
             .anyMatch(

@@ -252,7 +252,7 @@ public final class HealthWatch {
     Reach reach = new Reach(island, parts.directory().federation(), parts.directory().routes());
     try {
       List<Alarm> found = new ArrayList<>(judgeOthers(parts, reach));
-      found.addAll(judgeReturns(parts, found));
+      found.addAll(judgeReturns(parts, reach, found));
       found.addAll(judgeSignatures(parts, reach));
       links.set(found, absences::isContinuedBy);
     } catch (Refusal busy) {
@@ -260,7 +260,7 @@ public final class HealthWatch {
     }
   }
 
-  private List<Alarm> judgeReturns(Island parts, List<Alarm> found) {
+  private List<Alarm> judgeReturns(Island parts, Reach reach, List<Alarm> found) {
     return absences.behind(
         found,
         () ->
@@ -269,6 +269,7 @@ public final class HealthWatch {
                     PATIENCE)
                 .origins(),
         () -> gateway.fence().latest().zones().all().stream().filter(Zone::whole).map(Zone::info),
+        reach,
         parts.state().clock().now());
   }
 

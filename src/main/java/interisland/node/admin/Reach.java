@@ -26,6 +26,9 @@ final class Reach {
   /** An origin sends a heartbeat at least this often while its link is open. */
   private static final long QUIET_MS = Duration.ofMinutes(5).toMillis();
 
+  /** It commits one this often. */
+  private static final long BEAT_MS = Duration.ofMinutes(1).toMillis();
+
   /** A hub's feeds take turns. */
   private static final long HUB_QUIET_MS = Duration.ofHours(2).toMillis();
 
@@ -94,6 +97,19 @@ final class Reach {
       }
     }
     return found;
+  }
+
+  /**
+   * Whether the plan would have brought the heartbeat after this one before the time.
+   *
+   * @param feeds how many take turns on the way from the upstream
+   */
+  boolean isSuperseded(Pulse pulse, long feeds, long time) {
+    long next =
+        pulse.time() + BEAT_MS + routes.heartbeatPauseMs(pulse.upstream(), self, time, feeds);
+    return wayOfHeartbeat(pulse, next, HUB_TURN_MS * feeds)
+        .filter(route -> route.arrivalMs() < time)
+        .isPresent();
   }
 
   /** The planned way of a heartbeat that is sent then, and waits so long for its turn at a hub. */

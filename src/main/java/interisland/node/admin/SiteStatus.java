@@ -6,11 +6,14 @@ import interisland.federation.Party;
 import interisland.federation.plan.Plan;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.FeedStatus;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * which is no authority. Times are mission milliseconds.
  *
  * @param heardAt when its last message came, or 0
- * @param behindSince since when it has lacked changes without confirming any, or null if it has all
+ * @param behindSince since when it has lacked changes without confirming any, or has been out of
+ *     reach for longer than a staleness bound; null if neither
  * @param backlogBytes the history that is kept for it, before compression
  * @param monthBytes bundle bytes both ways in this calendar month, by UTC
  */
@@ -48,11 +52,20 @@ public record SiteStatus(
     Map<String, Long> bytes = transport.bytesThisMonth();
     Map<String, List<FeedStatus.Downstream>> taken =
         feeds.subscribers().stream().collect(Collectors.groupingBy(FeedStatus.Downstream::island));
+    Zones zones = island.state().zones().snapshot();
+    long ownBoundMs =
+        shortestBoundMs(zones.all().stream().filter(zone -> zone.info().origin().equals(self)))
+            .orElse(Long.MAX_VALUE);
     List<SiteStatus> sites = new ArrayList<>();
     for (Party party : island.directory().federation().parties()) {
       String name = party.name();
       if (party.kind() == Party.Kind.ISLAND && !party.authority() && plan.isLeafOf(name, self)) {
         List<FeedStatus.Downstream> its = taken.getOrDefault(name, List.of());
+        Stream<Zone> whole =
+            its.stream()
+                .flatMap(each -> each.zones().stream())
+                .flatMap(each -> Stream.ofNullable(zones.get(each.zone())));
+        long boundMs = shortestBoundMs(whole).orElse(ownBoundMs);
         sites.add(
             new SiteStatus(
                 name,
@@ -60,7 +73,7 @@ public record SiteStatus(
                 transport.heardAt(name),
                 Stream.concat(
                         its.stream().flatMap(each -> Stream.ofNullable(each.behindSince())),
-                        otherLags(island, name))
+                        Stream.concat(otherLags(island, name), staleSince(island, name, boundMs)))
                     .min(Long::compare)
                     .orElse(null),
                 its.stream().mapToLong(FeedStatus.Downstream::backlogBytes).sum(),
@@ -69,6 +82,29 @@ public record SiteStatus(
     }
     sites.sort(WORST_FIRST);
     return sites;
+  }
+
+  private static Optional<Long> shortestBoundMs(Stream<Zone> zones) {
+    return zones.map(zone -> zone.info().staleAfterMs()).min(Long::compare);
+  }
+
+  /**
+   * A site that is out of reach lacks heartbeats, so its zones go stale though none has changed.
+   */
+  private static Stream<Long> staleSince(Island island, String site, long boundMs) {
+    long now = island.state().clock().now();
+    long heardAt = island.transport().heardAt(site);
+    boolean isOutOfReach =
+        island.transport().silent().contains(site)
+            || island
+                .directory()
+                .routes()
+                .plan()
+                .current(island.state().island(), site, now)
+                .isEmpty();
+    return isOutOfReach && heardAt > 0 && now - heardAt > boundMs
+        ? Stream.of(heardAt + boundMs)
+        : Stream.empty();
   }
 
   /**

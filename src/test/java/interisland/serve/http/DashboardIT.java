@@ -296,7 +296,7 @@ class DashboardIT {
   @Test
   void aDrainAfterAnUnplannedCutIsNeverShownAsNothing() throws Exception {
     lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
-    shows("backlog", "nothing as of that heartbeat");
+    shows("backlog", "nothing as of the last heartbeat");
     lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
     postEdits();
     lab.command("lab", "skip", "--to", CONJUNCTION_END_S + 3600).ok();
@@ -308,7 +308,7 @@ class DashboardIT {
     lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
     eventually(() -> assertThat(text("backlog")).containsAnyOf("arriving", "serials"));
     eventually(() -> assertThat(text("backlog")).containsPattern("UTC: ([12],)?[0-9]{1,3}(\\n|$)"));
-    shows("backlog", "nothing as of that heartbeat");
+    shows("backlog", "nothing as of the last heartbeat");
     shows("backlog", "serials received since", ": 3,000");
     assertThat(lab.dig("tharsis-1", "h2999.earth.", "TYPE999")).contains("ANSWER: 1");
   }
@@ -358,6 +358,71 @@ class DashboardIT {
   }
 
   @Test
+  void aHeartbeatAmongTheBacklogDoesNotEndTheTrouble() throws Exception {
+    lab.command("lab", "skip", "--to", CONJUNCTION_END_S).ok();
+    shows("health", "tharsis is healthy");
+    lab.command("lab", "link", "down", "orbiter", "tharsis").ok();
+    long lastDay = CONJUNCTION_END_S + 3 * 86_400;
+    lab.command("lab", "skip", "--to", lastDay + 600).ok();
+    shows("health", "-silent");
+    for (int part = 0; part < 3; part++) {
+      postEdits(1500 * part, 1500 * (part + 1));
+      lab.command("lab", "skip", "--to", lastDay + 1200L * (part + 1)).ok();
+      Thread.sleep(8000);
+    }
+    sample("health", "zones", "backlog");
+    lab.command("lab", "link", "up", "orbiter", "tharsis").ok();
+    shows("zones", "4501");
+    shows("health", "tharsis is healthy");
+
+    assertThat(samples())
+        .filteredOn(page -> !page.contains("4501"))
+        .isNotEmpty()
+        .noneMatch(page -> page.contains("healthy"));
+    assertThat(samples())
+        .allMatch(
+            page ->
+                page.matches(
+                    "(?s).*\\nearth\\.\\t[^\\n]*\\t(?:stale: )?([^\\t]+) of .*\\nearth\\t\\1\\t.*"));
+  }
+
+  @Test
+  void longNamesOfZonesAndIslandsLeaveTheAgesInViewOnAPhone() throws Exception {
+    String island = "hydroponicsandgreenhousesofthenorthernplain";
+    String zone = "hydroponics.greenhouse." + "w".repeat(60) + ".tharsis.";
+    Path file =
+        Files.writeString(
+            Files.createTempFile("long", ".zone"),
+            "$ORIGIN %s\n@ 60 SOA ns hostmaster 1 60 60 600 60\n@ 60 NS ns.tharsis.\n"
+                .formatted(zone));
+    lab.close();
+    lab =
+        RunningLab.up(
+            "dashboard-names",
+            """
+        [islands.tharsis]
+        nodes = 1
+        suffixes = ["tharsis."]
+        zones = ["ZONES/tharsis.zone", "%s"]
+        [islands.%s]
+        nodes = 1
+        suffixes = ["plain."]
+        replicate = ["*.tharsis."]
+        """
+                    .formatted(file, island)
+                + contact("tharsis", island, 0, CONJUNCTION_END_S, 0.05));
+    Files.delete(file);
+    narrowToAPhone();
+    for (String node : List.of("tharsis-1", island + "-1")) {
+      browser.get(lab.endpoints().node(node).http());
+      shows("zones", zone);
+      shows("timeline", island);
+      screenshot(node);
+      nothingScrollsSideways();
+    }
+  }
+
+  @Test
   void theLookupBoxDatesWhatItShowsInMissionTime() {
     lab.command("lab", "skip", "--to", 864_000).ok();
     shows("zones", "stale");
@@ -396,9 +461,13 @@ class DashboardIT {
   }
 
   private void postEdits() throws IOException {
-    Random random = new Random(1);
+    postEdits(0, 3000);
+  }
+
+  private void postEdits(int first, int end) throws IOException {
+    Random random = new Random(first + 1);
     String edits =
-        IntStream.range(0, 3000)
+        IntStream.range(first, end)
             .mapToObj(
                 i -> {
                   byte[] data = new byte[1000];

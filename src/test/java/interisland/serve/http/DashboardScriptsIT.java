@@ -127,7 +127,7 @@ class DashboardScriptsIT {
 
   @Test
   void aHeartbeatIsNotOverdueForItsLightTime() throws IOException {
-    assertThat(panels(0, 21, 0)).contains(",Open,", "nothing as of that heartbeat");
+    assertThat(panels(0, 21, 0)).contains(",Open,", "nothing as of the last heartbeat");
     assertThat(panels(0, 26, 0)).contains("unknown until the next heartbeat");
   }
 
