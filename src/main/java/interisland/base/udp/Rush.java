@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Puts lookups first while they come in a rush, by giving each other thread its {@link RushRank}.
@@ -43,6 +44,7 @@ public final class Rush implements AutoCloseable {
   private final Thread thread;
   private final LongAdder lookups = new LongAdder();
   private volatile long endsAt = System.nanoTime();
+  private volatile BooleanSupplier level = () -> false;
   private volatile boolean resting;
   private volatile boolean closed;
 
@@ -51,7 +53,8 @@ public final class Rush implements AutoCloseable {
   private List<Integer> workers = List.of();
   private long userTicks;
   private long systemTicks;
-  private boolean cold = true;
+  private long judgedAt;
+  private boolean cold;
 
   /** The names of the threads that answer lookups are this and a number. */
   public Rush(String workerName) {
@@ -59,7 +62,13 @@ public final class Rush implements AutoCloseable {
     thread = Thread.ofPlatform().name("rush").daemon().unstarted(this::run);
   }
 
-  public void start() {
+  /**
+   * From now on, a rush counts while this holds.
+   *
+   * @param level whether the gateway has no catching up to do. Any thread may call it.
+   */
+  public void start(BooleanSupplier level) {
+    this.level = level;
     thread.start();
   }
 
@@ -70,9 +79,11 @@ public final class Rush implements AutoCloseable {
 
   /** A worker has found many queries waiting. Any thread may call. */
   public void note(long now) {
-    endsAt = now + LINGER_NANOS;
-    if (resting) {
-      LockSupport.unpark(thread);
+    if (level.getAsBoolean()) {
+      endsAt = now + LINGER_NANOS;
+      if (resting) {
+        LockSupport.unpark(thread);
+      }
     }
   }
 
@@ -82,6 +93,7 @@ public final class Rush implements AutoCloseable {
 
   private void run() {
     boolean mayRank = ThreadPriority.LOOKUPS.claim();
+    judgedAt = System.nanoTime();
     while (!closed) {
       for (int looks = 0; isOn(); looks++) {
         if (looks % LOOKS_A_LISTING == 0) {
@@ -93,6 +105,7 @@ public final class Rush implements AutoCloseable {
       }
       ranked.forEach((id, each) -> each.rank.usual.grant(id));
       ranked.clear();
+      cold = false;
       resting = true;
       if (!isOn() && !closed) {
         LockSupport.park();
@@ -116,7 +129,7 @@ public final class Rush implements AutoCloseable {
 
   /**
    * Slow code takes long over a lookup, and longer than the kernel does. The first alone is true of
-   * any slow machine, and the second of AF_XDP.
+   * any slow machine, and the second of AF_XDP. It matters only if it takes much of a core.
    */
   private void judgeWorkers() {
     long user = -userTicks;
@@ -127,7 +140,13 @@ public final class Rush implements AutoCloseable {
       system += worker.map(OwnThread::systemTicks).orElse(0L);
     }
     if (user + system >= TICKS_A_VERDICT) {
-      cold = user * TICK_NANOS > SLOW_LOOKUP_NANOS * lookups.sumThenReset() && user > system;
+      long now = System.nanoTime();
+      long userNanos = user * TICK_NANOS;
+      cold =
+          userNanos > SLOW_LOOKUP_NANOS * lookups.sumThenReset()
+              && user > system
+              && userNanos > (now - judgedAt) / 3;
+      judgedAt = now;
       userTicks += user;
       systemTicks += system;
     }

@@ -2,6 +2,7 @@ package interisland.serve.dns;
 
 import interisland.base.udp.SharedPort;
 import interisland.base.udp.XdpPort;
+import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.FencePort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** DNS over UDP and TCP on one port. */
 public final class DnsServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DnsServer.class);
+  private static final long STARTING_NANOS = 4_000_000_000L;
 
   private final TcpListener listener;
   private final InetSocketAddress address;
@@ -82,9 +84,13 @@ public final class DnsServer implements AutoCloseable {
     return server;
   }
 
-  /** From now on, the process's other threads give way to a rush of lookups. */
-  public void putLookupsFirst() {
-    crew.rush.start();
+  /**
+   * From now on, the process's other threads give way to a rush of lookups. They do not while the
+   * gateway starts or catches up, as its lookups then wait for those very threads.
+   */
+  public void putLookupsFirst(Fence fence) {
+    long startedAt = System.nanoTime() + STARTING_NANOS;
+    crew.rush.start(() -> System.nanoTime() - startedAt > 0 && fence.mayAnswer());
   }
 
   /** Call it about once a second. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 class RushTest {
   private final Rush rush = new Rush("worker-");
   private volatile boolean rushing = true;
+  private volatile boolean level = true;
   private volatile boolean working;
   private volatile boolean ended;
   private int lookupsEachLook;
@@ -28,7 +29,7 @@ class RushTest {
   @BeforeEach
   void start() throws Exception {
     assumeTrue(niceness(thread("probe", ThreadPriority.LOOKUPS, false)) == -10, "not permitted");
-    rush.start();
+    rush.start(() -> level);
   }
 
   @AfterEach
@@ -56,6 +57,9 @@ class RushTest {
 
     rushing = true;
     awaitNiceness(state, 0);
+
+    level = false;
+    awaitNiceness(state, -5);
   }
 
   @Test
