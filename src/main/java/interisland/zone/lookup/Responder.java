@@ -94,7 +94,6 @@ public final class Responder {
       }
     }
     prefetcher.fetch();
-    walk.touchMarks(batch, count);
     if (proving) {
       if (proofPrefetcher == null) {
         proofPrefetcher = new ProofPrefetcher(prefetcher);
