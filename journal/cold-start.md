@@ -19,3 +19,17 @@ A rig restarted three gateways at full size, each on one core, and began 20,000 
 
 `LookupWarmUp` sends them through a socket on loopback, and answers from a zone of 40 names. That is enough for the quick compiler, and far below the optimising one's thresholds, so the made-up zone hardly shapes the final code.
 It takes 0.2 s of CPU, and ends while the gateway still opens its store and waits for a leader. A small site skips it.
+
+## Results
+
+The rig ran in turn on a busy machine. Its generator shared a core with a relay that was just as cold, and sent 2 to 9% of the lookups late, so these are no passes. No answer was wrong.
+
+| | late in the first 10 s, % | seconds to the first answer |
+|---|---|---|
+| no warm-up | 9.8, 8.7, 9.9 | 3.0, 2.3, 2.9 |
+| the warm-up | 0.15, 0.15, **3.0**, 0.07, 0.07 | 3.3, 3.2, 2.9, 2.8, 2.6 |
+| the warm-up, and [the ranks of a rush](lookups-first.md) from the start | 0.13, **6.8**, **3.2**, 0.34 | 3.6, 3.3, 3.1, 3.4 |
+
+On one core the first answer comes about 0.3 s later. In the run with 3.0%, refusals ran high for 0.3 s, as they do while only one gateway has a view.
+
+We had expected the ranks to help a cold gateway, and they hurt. A short stall counts as a rush. The compiler and the cold ticket threads then took the worker's core, and the lowered state loop fell behind. So ranks now wait until a gateway is 4 s old and answers from its own view, and the compiler comes first only if slow workers take a third of a core.
