@@ -220,9 +220,9 @@ public record GatewayConfig(
     return new Tls(section.key("certificate").path(), section.key("key").path());
   }
 
-  /** One worker for each processor; four at most. */
+  /** One worker for each processor; eight at most, as they share one socket. */
   private static int defaultWorkers() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
+    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
   }
 
   @Override
