@@ -39,3 +39,17 @@ Each worker checks its pinning once a second while it works, and `Rush` checks t
 
 Behind a card, the pause after each burst looks like [clients that wait for their replies](batching-lookups.md#behind-a-network-card), so batches by AF_XDP held 37 queries where they could hold 200. Always overlooking short pauses cost such clients a third of their rate, and was taken out (18ee0e24).
 A busy worker now tries a gap of 2 ms four times a second, and overlooks short pauses only while queries have kept coming since. A client with a fixed window loses under 2% in `WorkerPaceTest`'s model.
+
+## Results
+
+These are short days on an idle 32-core EPYC guest, with two cores a gateway. Each restarts a saved lab, drains, kills the leader, and steers the rate to about 1% late for 20 s. They read up to a third above whole days. No answer was wrong or refused, and the generator kept up.
+
+| | thousands a second | edits a second | workers, % of a core | the state loop | pauses, ms in 20 s |
+|---|---|---|---|---|---|
+| no ranks | 336, 356 | 62,000, 61,000 | 120, 121 | 26, 21 | 473, 345 |
+| ranks | 412 | 58,000 | 132 | 20 | 338 |
+| AF_XDP, with no trial gaps | 487 | **24,000** | 83, and 53 on arrival | 18 | 380 |
+| AF_XDP | 478 | 46,000 | 75, and 49 on arrival | 22 | 376 |
+
+So ranks gain about a fifth, in one day against two, and the drain keeps nearly the link's pace. The days by AF_XDP also had [less inlining and batches of 512](pauses-and-cores.md). Their trial gaps freed 16% of a core, half the probes' among it, and the drain took that.
+By AF_XDP the drain still lags, so those rates would not hold with the usual catch-up. No peer ran beside them.
