@@ -46,14 +46,14 @@ final class LookupWarmUp {
   private LookupWarmUp() {}
 
   static void start() {
-    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !interisland.base.udp.Trial.flag("nowarm")) {
+    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
       Thread.ofPlatform().name("warm-up").daemon().start(LookupWarmUp::tryToRun);
     }
   }
 
   private static void tryToRun() {
     try {
-      run(new MockLookups(new SplittableRandom(0))); LOG.info("Fence WARM {} ms cpu", java.lang.management.ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000000);
+      run(new MockLookups(new SplittableRandom(0)));
     } catch (IOException | RuntimeException e) {
       LOG.warn("could not warm up for lookups, which costs only speed: {}", e.toString());
     }

@@ -32,7 +32,7 @@ public final class Affinity {
       MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
       Linux.call("sched_getaffinity", thread, mask.byteSize(), mask.address());
       int[] processors = BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG)).stream().toArray();
-      if (processors.length == threads && !Trial.flag("nopin")) {
+      if (processors.length == threads) {
         int own = processors[place];
         mask.fill((byte) 0).setAtIndex(ValueLayout.JAVA_LONG, own / Long.SIZE, 1L << own);
         Linux.call("sched_setaffinity", thread, mask.byteSize(), mask.address());

@@ -69,7 +69,7 @@ public final class Rush implements AutoCloseable {
    */
   public void start(BooleanSupplier level) {
     this.level = level;
-    if (!Trial.flag("norush")) thread.start();
+    thread.start();
   }
 
   /** A worker has taken so many queries. Any thread may call. */

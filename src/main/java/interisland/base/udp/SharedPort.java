@@ -27,8 +27,6 @@ public record SharedPort(UdpSocket socket, UdpSocket large, List<UdpSocket> outl
   private static final long SKIP_ONE_IF_ABOVE = 0x01_0025;
   private static final long CHOOSE_SOCKET = 0x06;
 
-  public static final int CREWS = Trial.number("crews", 1);
-  public static final List<UdpSocket> MORE = new ArrayList<>();
   public static SharedPort bind(InetSocketAddress address, int threads, int smallBytes)
       throws IOException {
     UdpSocket first = UdpSocket.bind(address, true);
@@ -48,12 +46,6 @@ public record SharedPort(UdpSocket socket, UdpSocket large, List<UdpSocket> outl
         CHOOSE_SOCKET,
         CHOOSE_SOCKET | 1L << 32
       };
-      if (CREWS > 1) {
-        // sockets: 0, large 1, then 2..CREWS
-        filter = new long[] {LOAD_LENGTH, 0x01000025L | (long) smallBytes << 32, CHOOSE_SOCKET | 1L << 32,
-          0x20 | (0xfffff000L + 56) << 32, 0x94 | (long) CREWS << 32, 0x00010015L, 0x04 | 1L << 32, 0x16};
-        for (int i = 1; i < CREWS; i++) { MORE.add(UdpSocket.bind(port.socket.address(), true)); discover(MORE.getLast(), Linux.IP_PMTUDISC_OMIT); }
-      }
       MemorySegment program =
           arena.allocateFrom(
               JAVA_LONG, filter.length, arena.allocateFrom(JAVA_LONG, filter).address());

@@ -73,7 +73,7 @@ public enum ThreadPriority {
 
   private boolean set(int thread, int niceness) {
     Long callNumber = SCHED_SETATTR.get(System.getProperty("os.arch"));
-    if (callNumber == null || Trial.flag("nopin")) {
+    if (callNumber == null) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {

@@ -222,7 +222,7 @@ public record GatewayConfig(
 
   /** One worker for each processor; eight at most, as they share one socket. */
   private static int defaultWorkers() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, interisland.base.udp.Trial.number("workers", 4));
+    return Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
   }
 
   @Override

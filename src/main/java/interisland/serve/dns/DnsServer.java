@@ -74,16 +74,8 @@ public final class DnsServer implements AutoCloseable {
         server.xdp = XdpPort.open(xdpInterface.get(), server.address);
       }
       Shedding shedding = new Shedding(server.udp.socket());
-      while (server.crew.threads.size() < workers / SharedPort.CREWS) {
+      while (server.crew.threads.size() < workers) {
         var _ = new UdpWorker(server.udp, server.xdp, server.crew, shedding, answerer, port);
-      }
-      for (var inlet : SharedPort.MORE) {
-        WorkerScaler more = new WorkerScaler(System.nanoTime());
-        more.first = (SharedPort.MORE.indexOf(inlet) + 1) * workers / SharedPort.CREWS;
-        Shedding own = new Shedding(inlet);
-        while (more.threads.size() < workers / SharedPort.CREWS) {
-          var _ = new UdpWorker(new SharedPort(inlet, server.udp.large(), server.udp.outlets()), server.xdp, more, own, answerer, port);
-        }
       }
     } catch (IOException e) {
       server.close();

@@ -14,7 +14,6 @@ final class WorkerScaler {
 
   final List<Thread> threads = new CopyOnWriteArrayList<>();
   final Rush rush = new Rush(UdpWorker.NAME);
-  int first;
   private volatile long neededUntil;
 
   WorkerScaler(long now) {
@@ -32,6 +31,6 @@ final class WorkerScaler {
   }
 
   boolean needs(int place, long now) {
-    return place == first || now - neededUntil < 0;
+    return place == 0 || now - neededUntil < 0;
   }
 }
