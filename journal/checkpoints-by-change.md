@@ -62,7 +62,7 @@ The end of a checkpoint used to reach the schedule before the checkpoint was pub
 
 ## Loading
 
-Ranges load side by side. Each takes one stretch of memory, since threads that allocate shard by shard would all fault on the same huge page. That was reasoned, and not timed apart. A zone with a shard of over 4 MiB loads on one thread, as such shards pass through the heap.
+Ranges load side by side. Each takes one stretch of memory, since threads that allocate shard by shard would all fault on the same huge page. That was reasoned, and not timed apart. A zone with a shard of over 1 MiB loads on one thread, as such shards pass through the heap.
 
 ## The audit
 

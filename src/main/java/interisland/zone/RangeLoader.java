@@ -1,6 +1,7 @@
 package interisland.zone;
 
 import interisland.base.codec.ByteReader;
+import interisland.base.health.Failures;
 import interisland.dns.Name;
 import interisland.zone.ZoneRanges.Piece;
 import interisland.zone.ZoneRanges.Range;
@@ -8,17 +9,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 
-/** Reads a large zone's {@link ZoneRanges}, on all cores. */
+/** Reads a large zone's {@link ZoneRanges}, several at a time. */
 final class RangeLoader {
   private RangeLoader() {}
 
-  static TableWriter load(Name apex, ZoneRanges saved, Path main) {
-    List<ShardMap> parts =
-        (saved.heavy() ? saved.ranges().stream() : saved.ranges().parallelStream())
-            .map(range -> load(apex, range, main))
+  static TableWriter load(Name apex, ZoneRanges saved, Path main, Executor loaders) {
+    Executor threads = saved.heavy() || saved.ranges().size() == 1 ? Runnable::run : loaders;
+    List<CompletableFuture<ShardMap>> loading =
+        saved.ranges().stream()
+            .map(range -> CompletableFuture.supplyAsync(() -> load(apex, range, main), threads))
             .toList();
+    Failures.await(CompletableFuture.allOf(loading.toArray(CompletableFuture<?>[]::new)));
+    List<ShardMap> parts = loading.stream().map(CompletableFuture::join).toList();
     TableWriter table =
         new TableWriter(
             apex,

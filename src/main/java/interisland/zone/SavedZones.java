@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,15 +112,15 @@ record SavedZones(Origins origins, List<Loaded> zones) {
     }
   }
 
-  static SavedZones read(Path file) {
+  static SavedZones read(Path file, Executor loaders) {
     try (InputStream stream = Files.newInputStream(file)) {
       ZoneFrames.Reader frames = new ZoneFrames.Reader(stream, file);
       ByteReader top = frames.next();
       Origins origins = Origins.read(top);
-      List<Loaded> zones = readZones(frames, top.varint(), null);
+      List<Loaded> zones = readZones(frames, top.varint(), null, loaders);
       if (top.remaining() > 0) {
         OwnFile own = OwnFile.described(top);
-        zones.addAll(own.read(file, apart -> readZones(apart, own.parts(), own)));
+        zones.addAll(own.read(file, apart -> readZones(apart, own.parts(), own, loaders)));
       }
       if (frames.stream.read() >= 0) {
         throw new MalformedException(file + " goes on after its last zone");
@@ -137,23 +138,25 @@ record SavedZones(Origins origins, List<Loaded> zones) {
   }
 
   private static List<Loaded> readZones(
-      ZoneFrames.Reader frames, long count, @Nullable OwnFile shared) throws IOException {
+      ZoneFrames.Reader frames, long count, @Nullable OwnFile shared, Executor loaders)
+      throws IOException {
     List<Loaded> zones = new ArrayList<>();
     while (zones.size() < count) {
       ByteReader in = frames.next();
       Description zone = Description.read(in);
-      TableWriter writer = readTable(zone, in, frames);
+      TableWriter writer = readTable(zone, in, frames, loaders);
       zones.add(new Loaded(zone, new Contents(writer, zone.summary()), shared));
     }
     return zones;
   }
 
   /** A table has at least one shard, so a count of none stands before its ranges. */
-  private static TableWriter readTable(Description zone, ByteReader in, ZoneFrames.Reader frames)
+  private static TableWriter readTable(
+      Description zone, ByteReader in, ZoneFrames.Reader frames, Executor loaders)
       throws IOException {
     long shards = in.varint();
     if (shards == 0) {
-      return RangeLoader.load(zone.apex(), ZoneRanges.read(in), frames.file);
+      return RangeLoader.load(zone.apex(), ZoneRanges.read(in), frames.file, loaders);
     }
     return in.remaining() == 0
         ? new TableWriter(

@@ -19,8 +19,11 @@ public interface ZoneEditor {
 
   /** Saved zones that no snapshot shows yet, which makes changing them cheaper. */
   interface Draft {
-    /** As {@link ZoneEditor#redo}. */
+    /** As {@link ZoneEditor#redo}, but the work may go on after the call, and keep the array. */
     void redo(byte[] changes);
+
+    /** Waits for that work, and throws if it has failed. */
+    void finish();
 
     /** Replaces everything in the editor with these zones. The draft must not be used again. */
     void adopt();

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private final long largeNames;
+  private final Executor loaders;
   private final Map<Name, Held> held = new HashMap<>();
 
   /** The zones that differ from the last snapshot, and whether the listener is to hear of each. */
@@ -81,11 +83,15 @@ public final class ZoneTables implements ZoneEditor {
   private Runnable requireOwner = () -> {};
 
   public ZoneTables() {
-    this(LARGE_NAMES);
+    this(LARGE_NAMES, Runnable::run);
   }
 
-  /** A zone of {@code largeNames} or more is saved by its changes. */
-  public ZoneTables(long largeNames) {
+  /**
+   * A zone of {@code largeNames} or more is saved by its changes. The owner waits for what it gives
+   * to the {@code loaders}.
+   */
+  public ZoneTables(long largeNames, Executor loaders) {
+    this.loaders = loaders;
     this.largeNames = largeNames;
   }
 
@@ -340,21 +346,28 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public Draft draft(Path file) {
-    SavedZones saved = SavedZones.read(file);
+    SavedZones saved = SavedZones.read(file, loaders);
     ZoneTables drafted = new ZoneTables();
     for (SavedZones.Loaded zone : saved.zones()) {
       drafted.add(zone.description(), zone.contents());
     }
     drafted.take(saved.origins());
     drafted.changed.clear();
+    RedoQueue queue = new RedoQueue(drafted::redo, loaders);
     return new Draft() {
       @Override
       public void redo(byte[] encoded) {
-        drafted.redo(encoded);
+        queue.add(encoded);
+      }
+
+      @Override
+      public void finish() {
+        queue.finish();
       }
 
       @Override
       public void adopt() {
+        finish();
         replaceWith(drafted, saved);
       }
     };

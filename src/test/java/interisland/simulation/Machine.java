@@ -103,6 +103,7 @@ public final class Machine {
             tickets,
             lanes.forJournals(),
             background,
+            Runnable::run,
             Clock.fixed(Instant.ofEpochMilli(World.START), ZoneOffset.UTC),
             CheapCurves.INSTANCE);
     var identity =

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
 import org.xbill.DNS.Type;
 
 /**
@@ -28,7 +29,7 @@ final class CheckpointBenchmark {
       return;
     }
     long start = System.nanoTime();
-    ZoneTables zones = new ZoneTables();
+    ZoneTables zones = new ZoneTables(ZoneTables.LARGE_NAMES, ForkJoinPool.commonPool());
     zones.load(Folders.list(home).getLast().resolve("zones"));
     System.out.printf(
         "loaded in %.2f s; %d MiB; digest %x%n",

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ class ZoneRangesTest {
   private static final int DATA_BYTES = 120;
 
   @TempDir private Path files;
-  private ZoneTables tables = new ZoneTables();
+  private ZoneTables tables = newTables();
   private Random random = new Random(1);
   private int saves;
 
@@ -86,13 +87,39 @@ class ZoneRangesTest {
     edit(NAMES / 20);
     long expected = digest(tables);
     byte[] effects = tables.takeChanges();
-    tables = new ZoneTables();
+    tables = newTables();
     ZoneEditor.Draft draft = tables.draft(first.resolve("zones"));
     draft.redo(effects);
     draft.adopt();
     Path second = save(first);
     assertThat(bytes(second, first)).isLessThan(bytes(first, null) / 15);
     assertLoads(second, expected);
+  }
+
+  @Test
+  void aDraftRedoesInOrderAndReportsAFailureBeforeItIsAdopted() throws IOException {
+    Path first = save(null);
+    var _ = tables.takeChanges();
+    ZoneTables returning = newTables();
+    ZoneEditor.Draft sound = returning.draft(first.resolve("zones"));
+    ZoneEditor.Draft broken = returning.draft(first.resolve("zones"));
+    for (int stretch = 0; stretch < 50; stretch++) {
+      edit(2000);
+      sound.redo(tables.takeChanges());
+    }
+    sound.adopt();
+    assertThat(digest(returning)).isEqualTo(digest(tables));
+
+    edit(2000);
+    byte[] torn = Arrays.copyOf(tables.takeChanges(), 5000);
+    long before = digest(returning);
+    assertThatThrownBy(
+            () -> {
+              broken.redo(torn);
+              broken.adopt();
+            })
+        .isInstanceOf(MalformedException.class);
+    assertThat(digest(returning)).isEqualTo(before);
   }
 
   /** Saves fail, go uncounted or run beside edits. Revisions are dropped, and the node restarts. */
@@ -203,8 +230,12 @@ class ZoneRangesTest {
     return loaded;
   }
 
+  private static ZoneTables newTables() {
+    return new ZoneTables(ZoneTables.LARGE_NAMES, ForkJoinPool.commonPool());
+  }
+
   private static ZoneTables load(Path folder) {
-    ZoneTables loaded = new ZoneTables();
+    ZoneTables loaded = newTables();
     loaded.load(folder.resolve("zones"));
     return loaded;
   }

@@ -147,6 +147,7 @@ public final class ReplicatedState {
   }
 
   private void adopt(Draft next) {
+    next.machine().finish();
     Path old = working;
     draft = null;
     working = next.storeFolder();

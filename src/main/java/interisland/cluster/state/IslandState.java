@@ -342,6 +342,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
       }
 
       @Override
+      public void finish() {
+        next.finish();
+      }
+
+      @Override
       public void adopt(long entry, List<Member> voters) {
         var _ = readMarks();
         next.adopt();

@@ -70,6 +70,7 @@ public final class Gateway {
       Loop ticketLoop,
       PeerNetwork journalNetwork,
       Executor background,
+      Executor loaders,
       Clock wallClock,
       Curves curves) {}
 
@@ -107,7 +108,7 @@ public final class Gateway {
         new IslandState(
             identity.island(),
             cluster.store(),
-            new ZoneTables(checkpoints.largeZoneNames()),
+            new ZoneTables(checkpoints.largeZoneNames(), ports.loaders()),
             cluster,
             borrowed,
             fence::publish);

@@ -1,0 +1,40 @@
+package interisland.node;
+
+import interisland.base.udp.ThreadPriority;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Threads that help to load the zones, one for each core. The state loop waits for them, so they
+ * have its priority, and a name that ranks them with it. They end when they are idle.
+ */
+final class Loaders {
+  /** Each passes a shard through the heap, which may be small. */
+  private static final int MOST_THREADS = 8;
+
+  private Loaders() {}
+
+  static Executor pool() {
+    int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+    if (threads == 1) {
+      return Runnable::run;
+    }
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            work -> Thread.ofPlatform().name("state-loader").daemon().unstarted(() -> run(work)));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private static void run(Runnable work) {
+    var _ = ThreadPriority.WRITES.claim();
+    work.run();
+  }
+}
