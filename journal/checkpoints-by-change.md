@@ -64,6 +64,10 @@ The end of a checkpoint used to reach the schedule before the checkpoint was pub
 
 Ranges load side by side. Each takes one stretch of memory, since threads that allocate shard by shard would all fault on the same huge page. That was reasoned, and not timed apart. A zone with a shard of over 1 MiB loads on one thread, as such shards pass through the heap.
 
+A million edits of effects took the state loop 0.4 to 0.5 s for the store, 0.65 to 1.15 for the zones and 0.13 to keep them, and then 0.45 to 0.65 to reload the machine. A draft's zones are now redone on another thread.
+That took the loop's CPU in a return from 1.5 and 1.3 s to 0.9 and 0.7, and a gateway's own effects from 0.72 and 0.33 s to 0.44 and 0.28. **Whole returns were no quicker** in those runs, in which four processes shared four crowded cores.
+A peer's effects come one megabyte at a time, which takes about as long as redoing them. That is the next thing to mend.
+
 ## The audit
 
 A new leader checked every zone against its digest at once. At 20 million names that took most of a core for 13 s, and its view kept each shard that the drain replaced: 600 MiB.

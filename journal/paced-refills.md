@@ -31,7 +31,10 @@ Three gateways ran in a network namespace whose loopback was limited by `tbf`. O
 
 So it costs time where the copier's own cores are the queue, as in a process that has just started.
 
-The rate never falls below 8 MB/s, so that a noisy machine is still refilled. On a slower network the copy fills the queue as before.
+On a crowded machine one refill took 6.0 s, where another had taken 2.4. The model showed how that can happen: with 70% of the probes late for another reason, the copy used 1 to 9% of its link.
+So a cut below 0.4 of the best rate doubles the 3 ms, up to 12. The model then uses 71 to 86%, and its other cases are unchanged. A storm's queue is longer than that, so the copy still yields to it.
+
+The rate never falls below 8 MB/s. On a slower network the copy fills the queue as before.
 
 ## Compression
 

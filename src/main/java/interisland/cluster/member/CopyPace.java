@@ -14,6 +14,14 @@ final class CopyPace {
   /** A probe is late if it takes this much longer than the quickest. */
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /**
+   * Probes that are late at this share of a rate that was reached are late for another reason, such
+   * as a crowded machine. They are then allowed twice as long, up to about half a client's wait.
+   */
+  private static final double FUTILE_SHARE = 0.4;
+
+  private static final long MOST_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
   /** A busy machine delays some probes, and a queue delays them all. */
   private static final int LATE_PROBES = 3;
 
@@ -49,6 +57,8 @@ final class CopyPace {
   private double rate = FIRST_RATE;
   private double crowdedRate = Double.POSITIVE_INFINITY;
   private long quickestNanos = Long.MAX_VALUE;
+  private long allowedNanos = QUEUE_NANOS;
+  private double bestRate;
   private int lateProbes;
   private long nextNanos;
 
@@ -92,12 +102,16 @@ final class CopyPace {
   /** A probe took this long, or has been out for this long and is given up. */
   void probed(long tookNanos, long now) {
     quickestNanos = Math.min(quickestNanos, tookNanos);
-    if (tookNanos - quickestNanos <= QUEUE_NANOS) {
+    if (tookNanos - quickestNanos <= allowedNanos) {
       rate = Math.min(MOST_RATE, rate * (rate < NEAR * crowdedRate ? GROWTH : WARY_GROWTH));
     } else if (++lateProbes >= LATE_PROBES) {
       // The window or a disk may have kept the copy far below its rate.
       double reached = askedBytes * 1e9 / Math.max(1, now - judgedNanos);
       crowdedRate = Math.min(rate, reached);
+      bestRate = Math.max(bestRate, crowdedRate);
+      if (crowdedRate < FUTILE_SHARE * bestRate) {
+        allowedNanos = Math.min(MOST_QUEUE_NANOS, 2 * allowedNanos);
+      }
       rate = Math.max(LEAST_RATE, CUT * crowdedRate);
     } else {
       return;

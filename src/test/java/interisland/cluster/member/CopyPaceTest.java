@@ -32,7 +32,16 @@ class CopyPaceTest {
 
   /** {@code noisy} is the share of the probes that a busy machine delays besides. */
   @ParameterizedTest
-  @CsvSource({"12e6, 0", "40e6, 0", "120e6, 0", "1e9, 0", "120e6, 0.2", "1e9, 0.2"})
+  @CsvSource({
+    "12e6, 0",
+    "40e6, 0",
+    "120e6, 0",
+    "1e9, 0",
+    "120e6, 0.2",
+    "1e9, 0.2",
+    "120e6, 0.7",
+    "1e9, 0.7"
+  })
   void itFillsMostOfTheLinkAndKeepsItsQueueShort(double linkRate, double noisy) {
     Random random = new Random(1);
     CopyPace pace = new CopyPace(0);
@@ -48,7 +57,7 @@ class CopyPaceTest {
       }
       if (now == probeBack + CopyPace.PROBE_MS * MS) {
         probeSent = now;
-        long noise = random.nextDouble() < noisy ? 10 * MS : 0;
+        long noise = random.nextDouble() < noisy ? random.nextInt(4, 11) * MS : 0;
         probeBack = Math.ceilDiv(Math.max(now, idleAt), MS) * MS + MS + noise;
       } else if (now == probeBack) {
         pace.probed(now - probeSent, now);
