@@ -242,6 +242,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   }
 
   @Override
+  public void usedByTag(List<Integer> tags) {
+    uses.hear(tags);
+  }
+
+  @Override
   public void lead() {
     trimming.lead();
   }

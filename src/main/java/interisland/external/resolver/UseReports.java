@@ -8,12 +8,13 @@ import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
-import java.util.stream.StreamSupport;
+import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 
 /**
@@ -39,6 +40,9 @@ final class UseReports {
   /** The names that any gateway of the island has reported in this period. */
   private final Set<Name> reported = ConcurrentHashMap.newKeySet();
 
+  /** The tags that other islands have reported to this leader since its last search. */
+  private BitSet heard = new BitSet();
+
   private long period;
 
   /**
@@ -60,8 +64,17 @@ final class UseReports {
     reported.addAll(names);
   }
 
+  /** The next search finds the names. One that shares a tag with them is only refreshed sooner. */
+  void hear(List<Integer> tags) {
+    if (replica.leads()) {
+      tags.forEach(heard::set);
+    }
+  }
+
   private void look() {
-    if (!partials.usage().takeRecentNews() && !unsettled) {
+    BitSet tags = heard;
+    heard = new BitSet();
+    if (!partials.usage().takeRecentNews() && !unsettled && tags.isEmpty()) {
       finish(new Search(List.of(), 0));
       return;
     }
@@ -70,23 +83,33 @@ final class UseReports {
         .background()
         .execute(
             () -> {
-              Search search = search(zones);
+              Search search = search(zones, tags);
               replica.loop().execute(() -> finish(search));
             });
   }
 
   /** Any thread may call. */
-  private Search search(Zones zones) {
+  private Search search(Zones zones, BitSet tags) {
     List<OutsideCommand.Used> reports = new ArrayList<>();
     long itemsRead = 0;
     for (Zone zone : zones.all()) {
       itemsRead++;
       if (!zone.whole() && Delegations.isResolvers(zone)) {
         itemsRead += zone.size();
-        StreamSupport.stream(zone.names().spliterator(), false)
-            .filter(name -> partials.usage().isRecent(name.hash()) && !reported.contains(name))
-            .sorted()
-            .limit(NAMES_A_SEARCH)
+        boolean own = zone.info().origin().equals(replica.island());
+        List<Name> told = new ArrayList<>();
+        List<Name> read = new ArrayList<>();
+        for (Name name : zone.names()) {
+          if (!own && tags.get(name.tag())) {
+            partials.usage().accept(name.hash()); // a hub takes it for a use by its own hosts
+          }
+          if (own && tags.get(name.tag())) {
+            told.add(name);
+          } else if (partials.usage().isRecent(name.hash()) && !reported.contains(name)) {
+            read.add(name);
+          }
+        }
+        Stream.concat(told.stream().sorted(), read.stream().sorted().limit(NAMES_A_SEARCH))
             .gather(Gatherers.windowFixed(NAMES_A_COMMAND))
             .forEach(names -> reports.add(new OutsideCommand.Used(zone.apex(), names)));
       }

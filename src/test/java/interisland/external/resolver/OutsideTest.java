@@ -8,6 +8,8 @@ import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.dtn.stream.Transport;
 import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
@@ -15,6 +17,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
+import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
@@ -33,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -235,6 +239,67 @@ class OutsideTest {
       world.skippedMs += 55_000;
       world.scheduler.runFor(5000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aUseCrossesAsATagUnlessAnIslandRunsAnEarlierVersion(boolean earlier) {
+    world.network.damage =
+        sent ->
+            earlier
+                    && sent.channel() != Transport.Channel.REPLY
+                    && sent.bytes()[0] == NameRequest.Message.TAG
+                ? new StreamMessage(
+                    sent.from(),
+                    sent.to(),
+                    sent.channel(),
+                    Arrays.copyOf(sent.bytes(), sent.bytes().length - 2))
+                : sent;
+    Outside abroad =
+        mars.replica.state.add(
+            new Outside(mars.replica.state, mars.ledger, mars.partials, () -> federation, _ -> {}));
+    abroad.uses.start();
+    open(APEX, 1000, 2 * DAY_MS);
+    String[] names =
+        IntStream.range(100, 300).mapToObj(i -> "host" + i + ".earth.").toArray(String[]::new);
+    mars.replica.await(
+        mars.replica.state.propose(
+            new OutsideCommand.Preload(Stream.of(names).map(Name::of).toList(), false)));
+    passMinutes(5, mars);
+    world.network.sent.clear();
+    dialer.requests.clear();
+
+    passMinutes(3, mars, Arrays.copyOf(names, 100));
+
+    assertThat(List.of(names).subList(0, 100)).allMatch(name -> looksAt(name) > 0);
+    assertThat(List.of(names).subList(100, 200)).allMatch(name -> looksAt(name) == 0);
+    int bytes =
+        world.network.sent.stream()
+            .filter(sent -> sent.from().equals("mars"))
+            .mapToInt(sent -> sent.bytes().length)
+            .sum();
+    assertThat(bytes).isBetween(earlier ? 1500 : 200, earlier ? 2000 : 350);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 600_000})
+  void overALongLinkChangesLeaveTogetherEachMinute(int delayMs) {
+    List<String> names = IntStream.range(0, 20).mapToObj(i -> "n" + i + ".earth.").toList();
+    for (String name : names) {
+      mars.ask(name);
+      world.scheduler.runFor(3000);
+    }
+    world.network.delayMs = delayMs;
+    world.network.sent.clear();
+
+    publish(names.stream().map(name -> name + " 5 IN A 10.0.0.9").toArray(String[]::new));
+    world.scheduler.runFor(125_000);
+
+    assertThat(world.network.sent)
+        .filteredOn(sent -> sent.channel() == Transport.Channel.REPLY)
+        .hasSizeBetween(delayMs > 50 ? 1 : 20, delayMs > 50 ? 4 : 25);
+    world.scheduler.runFor(delayMs);
+    assertThat(names).allMatch(name -> mars.records(name).size() == 1);
   }
 
   private long looksAt(String name) {

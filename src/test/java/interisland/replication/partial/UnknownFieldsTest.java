@@ -35,7 +35,10 @@ class UnknownFieldsTest {
   void atTheEndOfAMessage() {
     var asking =
         new NameRequest.Message(
-            5, List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)), 64);
+            5,
+            List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)),
+            64,
+            List.of(0, 7, 0xffffff));
     var reply = new Reply(1, 5, true, List.of(SECTION, SECTION), List.of(WWW));
     var late = new LateReply(1, 2, 3, List.of(SECTION), 4);
 

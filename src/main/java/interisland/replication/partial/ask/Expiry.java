@@ -114,7 +114,7 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
     }
     Origin origin = origins.apply(holding.origin());
     if (isFetched(origin, held) && origin.unsent.size() < MAX_QUEUE_FOR_REPORTS) {
-      origin.follow(held.name());
+      origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, held.name(), Turn.REPORT));
     }
   }
 

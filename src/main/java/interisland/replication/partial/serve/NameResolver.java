@@ -37,6 +37,9 @@ public interface NameResolver {
    */
   default void used(Name name) {}
 
+  /** As {@link #used}, for names that are known only by their {@linkplain Name#tag tags}. */
+  default void usedByTag(List<Integer> tags) {}
+
   /** Called in a command for a held name that no island has used for a long time. */
   default void unused(Name apex, Name name) {}
 }

@@ -5,6 +5,8 @@ import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,20 @@ final class ReplyPace {
   /** The size of a reply that cannot wait for the turn of the changes that go with it. */
   private static final int SMALL_BYTES = 1000;
 
+  /** From this round trip on, a minute more is not noticed. */
+  private static final long LONG_TRIP_MS = 10 * HEARTBEAT_MS;
+
   private final StateContext replica;
   private final Transport transport;
   private final LinkShare share;
   private long nextHeartbeat;
   private long wroteNanos;
   private int dueAtLastWrite;
+
+  /** Whether nothing has been due at some time since the last reply. */
+  private boolean caughtUp;
+
+  private boolean gathering;
 
   ReplyPace(StateContext replica, Transport transport, LinkShare share) {
     this.replica = replica;
@@ -56,7 +66,10 @@ final class ReplyPace {
     boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
     boolean urgent =
         asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
+    caughtUp |= due == 0;
+    gathering = due > 0 && !asked && !heartbeat && mayAwaitHeartbeat(subscriber, now);
     if (subscriber.isLeaving()
+        || gathering
         || !(urgent || subscriber.hasMarks())
         || (due > 0 && !asked && share.isHeldByCap(subscriber))) {
       return null;
@@ -71,6 +84,7 @@ final class ReplyPace {
     }
     wroteNanos = replica.loop().nanos();
     dueAtLastWrite = due;
+    caughtUp = false;
     if (heartbeat) {
       nextHeartbeat = now + Math.min(HEARTBEAT_MS, subscriber.shortestBoundMs() / BEATS_PER_BOUND);
     }
@@ -84,5 +98,25 @@ final class ReplyPace {
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
     return new PartialCommand.Answer(
         subscriber.key, maxBytes, heartbeat, transport.isRationed(subscriber.peer));
+  }
+
+  /**
+   * Whether the changes can leave together with the next heartbeat. A resolver's come one by one,
+   * each some minutes late already, and a long link sends a lone message many times over.
+   */
+  private boolean mayAwaitHeartbeat(NameSubscriber subscriber, long now) {
+    Zones zones = replica.zones().snapshot();
+    return caughtUp
+        && subscriber.awaitedSeals.isEmpty()
+        && !subscriber.hasBacklog()
+        && subscriber.due.stream()
+            .map(zones::get)
+            .allMatch(zone -> zone != null && Delegations.isResolvers(zone))
+        && transport.roundTrip(subscriber.peer, now).orElse(now) - now >= LONG_TRIP_MS;
+  }
+
+  /** Whether changes wait by choice, which must not pass for a link that they outrun. */
+  boolean isGathering() {
+    return gathering;
   }
 }

@@ -25,13 +25,19 @@ final class SweepPace {
   private final StateContext replica;
   private final Transport transport;
   private final LinkShare share;
+  private final ReplyPace replies;
   private final Subscriptions subscriptions;
   private Map<Name, Trend> trends = new HashMap<>();
   private @Nullable Name starved;
   private long lookedAt;
 
   SweepPace(
-      StateContext replica, Transport transport, LinkShare share, Subscriptions subscriptions) {
+      StateContext replica,
+      Transport transport,
+      LinkShare share,
+      ReplyPace replies,
+      Subscriptions subscriptions) {
+    this.replies = replies;
     this.replica = replica;
     this.transport = transport;
     this.share = share;
@@ -46,7 +52,8 @@ final class SweepPace {
     }
     long now = replica.loop().nanos();
     Sweep sweep = subscriber.sweep();
-    boolean look = now - lookedAt >= LOOK_NANOS && !subscriber.due.isEmpty();
+    boolean look =
+        now - lookedAt >= LOOK_NANOS && !subscriber.due.isEmpty() && !replies.isGathering();
     // Requests that a sweep held up go before the next sweep.
     boolean resend = !subscriber.unchecked.isEmpty() && subscriber.heldUp.isEmpty();
     if ((sweep == null && !look && !resend && starved == null)) {

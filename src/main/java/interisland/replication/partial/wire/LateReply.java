@@ -54,8 +54,13 @@ public record LateReply(
   }
 
   public byte[] toBytes() {
+    return toBytes(false);
+  }
+
+  /** Version 0.6 cannot read packed sections. */
+  public byte[] toBytes(boolean packed) {
     ByteWriter out = new ByteWriter().u8(TAG).varint(number).varint(after).varint(heard);
-    ReplySection.writeAll(out, sections);
+    ReplySection.writeAll(out, sections, packed);
     return out.u32((int) previous).toBytes();
   }
 }

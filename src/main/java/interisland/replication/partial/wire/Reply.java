@@ -35,6 +35,7 @@ public record Reply(
   private static final int PULSE = 4;
   private static final int HAS_PAIRS = 8;
   private static final int RELAYED = 16;
+  private static final int TAKES_TAGS = 32;
 
   /**
    * What a hub adds to a reply, whose time is its own.
@@ -57,6 +58,7 @@ public record Reply(
    * @param findings they take effect before the sections
    * @param paired the names that get two answers, of which only the second ends the wait. Either
    *     may be in a later message, if a reply was too long for one
+   * @param takesTags whether the origin reads {@link NameRequest.Message#used}
    */
   public record Extras(
       long previous,
@@ -64,6 +66,7 @@ public record Reply(
       boolean pulse,
       List<Finding> findings,
       List<Name> paired,
+      boolean takesTags,
       Echo echo,
       Relay relay) {
     static Extras read(ByteReader in) {
@@ -77,6 +80,7 @@ public record Reply(
               ? List.of()
               : ReplySection.readList(in, () -> Finding.read(in)),
           (flags & HAS_PAIRS) == 0 ? List.of() : readNames(in),
+          (flags & TAKES_TAGS) != 0,
           Echo.read(in),
           (flags & RELAYED) == 0 ? Relay.NONE : new Relay(in.varint(), in.varint()));
     }
@@ -86,6 +90,7 @@ public record Reply(
           .u8(
               (wantsReceipt ? WANTS_RECEIPT : 0)
                   | (pulse ? PULSE : 0)
+                  | (takesTags ? TAKES_TAGS : 0)
                   | (findings.isEmpty() ? 0 : HAS_FINDINGS)
                   | (paired.isEmpty() ? 0 : HAS_PAIRS)
                   | (relay.equals(Relay.NONE) ? 0 : RELAYED));
@@ -114,7 +119,7 @@ public record Reply(
         homeless,
         0,
         0,
-        new Extras(0, false, false, List.of(), List.of(), Echo.NONE, Relay.NONE));
+        new Extras(0, false, false, List.of(), List.of(), false, Echo.NONE, Relay.NONE));
   }
 
   /** This reply, with its time as the origin's clock may have shown it. */
@@ -163,9 +168,14 @@ public record Reply(
   }
 
   public byte[] toBytes() {
+    return toBytes(false);
+  }
+
+  /** Version 0.6 cannot read packed sections. */
+  public byte[] toBytes(boolean packed) {
     ByteWriter out = new ByteWriter().varint(epoch).varint(time).u8(current ? 1 : 0);
 
-    ReplySection.writeAll(out, sections);
+    ReplySection.writeAll(out, sections, packed);
     writeNames(out, homeless);
     out.varint(number).varint(late);
     extras.write(out);

@@ -40,7 +40,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   private static final int WITH_ORIGIN = 128;
   private static final int ADDED = 256;
   private static final int HAS_CONTENTS = 512;
-  private static final int ASKED = 0x80;
+  private static final int PACKED = 1024;
   private static final int HASH_BYTES = 16;
 
   /**
@@ -162,10 +162,11 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   public static ReplySection read(ByteReader in) {
     Name apex = Name.fromWire(in.sized());
     int flags = in.count(Short.MAX_VALUE);
-    List<Item> items = readList(in, () -> readItem(in, apex));
+    ItemCoder coder = coder(apex, (flags & PACKED) != 0);
+    List<Item> items = readList(in, () -> coder.readItem(in));
     End end = (flags & GONE) != 0 ? new Gone() : null;
     if ((flags & SEALED) != 0) {
-      Rr soa = readRecord(in, apex, apex);
+      Rr soa = new ItemCoder(apex).readRecord(in, apex);
       if (soa.type() != Type.SOA || !soa.owner().equals(apex)) {
         throw new MalformedException("a reply seals " + apex + " without its SOA");
       }
@@ -186,7 +187,11 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
     return new ReplySection(apex, (flags & FRESH) != 0, items, end);
   }
 
-  public void write(ByteWriter out) {
+  private static ItemCoder coder(Name apex, boolean packed) {
+    return packed ? new ItemPacker(apex) : new ItemCoder(apex);
+  }
+
+  private void write(ByteWriter out, boolean packed) {
     int ending =
         switch (end) {
           case null -> 0;
@@ -201,10 +206,13 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
                   | (seal.changed.isStart() ? 0 : STAMPED)
                   | (seal.contents != 0 ? HAS_CONTENTS : 0);
         };
-    out.sized(apex.wire()).varint(ending | (fresh ? FRESH : 0)).varint(items.size());
-    items.forEach(item -> writeItem(out, apex, item));
+    out.sized(apex.wire())
+        .varint(ending | (fresh ? FRESH : 0) | (packed ? PACKED : 0))
+        .varint(items.size());
+    ItemCoder coder = coder(apex, packed);
+    items.forEach(item -> coder.writeItem(out, item));
     if (end instanceof Seal seal) {
-      writeRecord(out, apex, apex, seal.soa);
+      new ItemCoder(apex).writeRecord(out, apex, seal.soa);
       out.varint(seal.epoch).varint(seal.sequence).varint(seal.staleAfterMs);
       if ((ending & WITH_ORIGIN) == 0) {
         out.u64(seal.confirmedAt);
@@ -228,15 +236,19 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   }
 
   public byte[] toBytes() {
+    return toBytes(false);
+  }
+
+  private byte[] toBytes(boolean packed) {
     ByteWriter out = new ByteWriter();
-    write(out);
+    write(out, packed);
     return out.toBytes();
   }
 
   /** Each section has its length, so that a reader passes over what it does not know of one. */
-  static void writeAll(ByteWriter out, List<ReplySection> sections) {
+  static void writeAll(ByteWriter out, List<ReplySection> sections, boolean packed) {
     out.varint(sections.size());
-    sections.forEach(section -> out.sized(section.toBytes()));
+    sections.forEach(section -> out.sized(section.toBytes(packed && section.items.size() > 1)));
   }
 
   static List<ReplySection> readAll(ByteReader in) {
@@ -255,7 +267,7 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
   /** A name's item as it is hashed. */
   public static byte[] encode(Name apex, Name name, @Nullable Verdict verdict) {
     ByteWriter out = new ByteWriter();
-    writeItem(out, apex, new Item(name, verdict, false));
+    new ItemCoder(apex).writeItem(out, new Item(name, verdict, false));
     return out.toBytes();
   }
 
@@ -270,93 +282,6 @@ public record ReplySection(Name apex, boolean fresh, List<Item> items, @Nullable
 
   public static long digest(Name apex, Name name, @Nullable Verdict verdict) {
     return verdict == null ? 0 : digest(Sha256.of(encode(apex, name, verdict)));
-  }
-
-  @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format
-  private static void writeItem(ByteWriter out, Name apex, Item item) {
-    Verdict verdict = item.verdict;
-    writeName(out, apex, item.name);
-    out.u8((item.asked ? ASKED : 0) | (verdict == null ? 0 : verdict.kind().ordinal() + 1));
-    if (verdict != null) {
-      for (List<Rr> records : List.of(verdict.records(), verdict.glue())) {
-        out.varint(records.size());
-        records.forEach(record -> writeRecord(out, apex, item.name, record));
-      }
-    }
-  }
-
-  @SuppressWarnings("EnumOrdinal") // the order of the kinds is the format
-  private static Item readItem(ByteReader in, Name apex) {
-    Name name = readName(in, apex, in.count(Name.MAX_BYTES) - 1);
-    int flags = in.u8();
-    int kind = flags & ~ASKED;
-    if (kind > Verdict.Kind.values().length) {
-      throw new MalformedException("a reply has an unknown kind of verdict");
-    }
-    Supplier<Rr> record = () -> readRecord(in, apex, name);
-    Verdict verdict =
-        kind == 0
-            ? null
-            : new Verdict(
-                Verdict.Kind.values()[kind - 1], readList(in, record), readList(in, record));
-    return new Item(name, verdict, (flags & ASKED) != 0);
-  }
-
-  private static void writeRecord(ByteWriter out, Name apex, Name usualOwner, Rr record) {
-    if (record.owner().equals(usualOwner)) {
-      out.varint(0);
-    } else {
-      writeName(out, apex, record.owner());
-    }
-    out.varint(record.type()).varint(record.ttl()).sized(record.data());
-  }
-
-  private static Rr readRecord(ByteReader in, Name apex, Name usualOwner) {
-    int length = in.count(Name.MAX_BYTES);
-    Name owner = length == 0 ? usualOwner : readName(in, apex, length - 1);
-    Rr record = new Rr(owner, in.count(0xffff), in.count(Integer.MAX_VALUE), in.sized());
-    checkNames(record);
-    return record;
-  }
-
-  /**
-   * Checks the names in a record's data. Lookups follow and compress the names in these types, and
-   * copy all other data unread.
-   */
-  private static void checkNames(Rr record) {
-    byte[] data = record.data();
-    int end =
-        switch (record.type()) {
-          case Type.CNAME, Type.DNAME, Type.NS, Type.PTR -> Name.lengthAt(data, 0);
-          case Type.MX -> 2 + Name.lengthAt(data, 2);
-          case Type.SOA -> {
-            int second = Name.lengthAt(data, 0);
-            yield second + Name.lengthAt(data, second) + 5 * Integer.BYTES;
-          }
-          case Verdict.CONFIRMED_AT -> Short.BYTES + Long.BYTES;
-          case Verdict.PROOF ->
-              data.length == 0
-                  ? 0
-                  : Math.max(
-                      1 + Name.lengthAt(data, 1) + Short.BYTES, Math.min(data.length, 0xffff));
-          default -> Math.min(data.length, 0xffff);
-        };
-    if (end != data.length) {
-      throw new MalformedException("a reply has a bad record at " + record.owner());
-    }
-  }
-
-  private static void writeName(ByteWriter out, Name apex, Name name) {
-    int length = name.length() - apex.length();
-    out.varint(length + 1L).raw(name.wire(), 0, length);
-  }
-
-  private static Name readName(ByteReader in, Name apex, int length) {
-    Name name = Name.fromWire(new ByteWriter().raw(in.raw(length)).raw(apex.wire()).toBytes());
-    if (!name.isWithin(apex)) {
-      throw new MalformedException("a reply names " + name + " in zone " + apex);
-    }
-    return name;
   }
 
   public static <T> List<T> readList(ByteReader in, Supplier<T> element) {

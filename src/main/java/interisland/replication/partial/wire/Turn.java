@@ -22,6 +22,9 @@ public record Turn(int level, int weight) {
   /** For upkeep, and for the requests of an island that gives no turns. */
   public static final Turn LAST = new Turn(LEVELS - 1, HEAVIEST);
 
+  /** For a report of use, which may go as a tag. */
+  public static final Turn REPORT = new Turn(LEVELS - 1, HEAVIEST - 1);
+
   /** For a repair, which holds up all of its zone's names. */
   public static final Turn URGENT = new Turn(0, 0);
 
