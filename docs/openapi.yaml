@@ -368,6 +368,25 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {type: object, properties: {epoch: {type: integer}, answers: {type: array, items: {type: object, properties: {seq: {type: integer}, name: {type: string}, type: {type: string}}}}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/link/export:
+    get:
+      summary: Write all that awaits another island to a file
+      x-access: island-admin
+      security: [{token: []}]
+      parameters:
+        - {name: party, in: query, required: true, schema: {type: string}, description: "The island that will import it."}
+      responses:
+        "200": {description: "The header `Interisland-Lacking` counts the zones whose changes are held back.", content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/link/import:
+    post:
+      summary: Take in such a file
+      x-access: island-admin
+      security: [{token: []}]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: "All of its packets are saved.", content: {application/json: {schema: {type: object, properties: {from: {type: string}, packets: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/history:
     get:
       summary: Show a zone's transactions

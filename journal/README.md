@@ -177,6 +177,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [coding-across-segments](coding-across-segments.md) | models that go on from segment to segment |
 | [catch-up-bytes](catch-up-bytes.md) | every second of catch-up; repair from the start; framing |
 | [real-rate](real-rate.md) | finding a link's rate and packet size, and keeping a NAT open |
+| [carried-files](carried-files.md) | a file in place of the link |
 | [two-links](two-links.md) | a backup link, and how both ends choose |
 | [daily-caps](daily-caps.md) | a cap on bytes that holds through restarts |
 | [last-seconds](last-seconds.md) | catch-up under loss; trials on an edit's cost; the link's targets, old and new |

@@ -1,5 +1,7 @@
 package interisland.node;
 
+import interisland.node.admin.LinkRoutes;
+
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.node.admin.DiagnosisRoutes;
@@ -97,6 +99,7 @@ final class Api {
             island.partials().usage()),
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
+        new LinkRoutes(island, gateway.fence()),
         new ResumeRoutes(island, gateway.fence(), hidden),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access, gateway.refresher()),

@@ -34,6 +34,7 @@ final class StreamLeader {
   private final StreamTable correspondents;
   private final Custody custody;
   private final Link link;
+  private final Courier courier;
   private final LeaderTask deliveries;
   private final LeaderTask acks;
   private final LeaderTask resends;
@@ -47,7 +48,8 @@ final class StreamLeader {
       Supplier<Topology> topology,
       StreamTable correspondents,
       Custody custody,
-      Link link) {
+      Link link, Courier courier) {
+    this.courier = courier;
     this.replica = replica;
     this.topology = topology;
     this.correspondents = correspondents;
@@ -86,10 +88,7 @@ final class StreamLeader {
     for (PeerStreams them : correspondents.owedAck()) {
       AckPace pace = paces.get(them.island);
       if (correspondents.needsAck(them)
-          && (pace == null || pace.isDue(them, now))
-          && link.queued(new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island()))
-              == 0
-          && link.room(them.island, StreamState.ACK_PRIORITY) > 0) {
+          && mayAcknowledge(them, pace, now)) {
         long back =
             topology.get().routes().roundTrip(replica.island(), them.island, now).orElse(now);
         boolean direct = topology.get().routes().plan().isSpur(replica.island(), them.island);
@@ -99,6 +98,13 @@ final class StreamLeader {
       }
     }
     return due.isEmpty() ? null : new TransportCommand.Acknowledge(due);
+  }
+
+  private boolean mayAcknowledge(PeerStreams them, @Nullable AckPace pace, long now) {
+    return courier.readerFor(them.island) != null
+        || ((pace == null || pace.isDue(them, now))
+            && link.queued(new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island())) == 0
+            && link.room(them.island, StreamState.ACK_PRIORITY) > 0);
   }
 
   private @Nullable TransportCommand resend() {

@@ -73,6 +73,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   private final Multicast circulars;
   private final LinkMeter meter;
   private final FullLinks fullLinks;
+  private final Courier courier;
   private volatile @Nullable Topology topology;
   private Link.@Nullable Surroundings surroundings;
   private volatile @Nullable Running running;
@@ -107,6 +108,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     this.correspondents = new StreamTable(replica);
     this.mail = new StreamState(replica, correspondents, this::topology, custody, this::offer);
     this.fullLinks = new FullLinks(replica.loop());
+    this.courier = new Courier(replica, this::topology, custody);
     this.meter = new LinkMeter(replica);
     this.circulars = new Multicast(mail, correspondents);
   }
@@ -207,7 +209,9 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public long room(String to, Channel channel) {
-    if (fullLinks.has(to, channel) || isOutdated(to)) {
+    if (isCarried(to, channel)) {
+      return Courier.ROOM_BYTES;
+    } else if (fullLinks.has(to, channel) || isOutdated(to)) {
       return 0;
     }
     Link link = linkTo(to, channel);
@@ -222,6 +226,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public boolean isBackedUp(String to, Channel channel) {
     PeerStreams them = correspondents.find(to);
     return them != null
+        && !isCarried(to, channel)
         && Bottleneck.isFull(
             routes.get(), replica.island(), them, correspondents.all(), channel, replica.clock());
   }
@@ -229,15 +234,27 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   @Override
   public boolean isRationed(String to) {
     Link link = linkTo(to, Channel.REPLY);
-    return link != null && link.isRationed(to);
+    return link != null && !isCarried(to, Channel.REPLY) && link.isRationed(to);
   }
 
   @Override
   public Optional<String> way(String to, Channel channel) {
+    if (isCarried(to, channel)) {
+      return Optional.ofNullable(courier.readerFor(to));
+    }
     Link link = linkTo(to, channel);
     return link == null || isOutdated(to)
         ? Optional.empty()
         : link.openWay(to, StreamState.priority(channel));
+  }
+
+  public Courier courier() {
+    return courier;
+  }
+
+  /** Whether a file is being filled that would take more on that channel. */
+  private boolean isCarried(String to, Channel channel) {
+    return courier.readerFor(to) != null && linkTo(to, channel) != null && !isOutdated(to);
   }
 
   /** Null unless this node sends, and more may be written on that channel. */
@@ -354,7 +371,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       @Override
       public boolean canReach(String party) {
         Link link = linkTo(party, Channel.CONTROL);
-        return link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0;
+        return isCarried(party, Channel.CONTROL) || (link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0);
       }
 
       @Override
@@ -404,6 +421,11 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public Object apply(TransportCommand command) {
     switch (command) {
       case TransportCommand.Admit admit -> admit(admit);
+      case TransportCommand.Gather(String island) -> courier.gather(island);
+      case TransportCommand.Carried(List<Run> runs, List<Arrival> sealed) -> {
+        return !take(runs, sealed).contains(false);
+      }
+      case TransportCommand.Receipted end -> courier.apply(end);
       case TransportCommand.Deliver _ -> mail.deliver(List.of());
       case TransportCommand.Acknowledge(List<String> islands) -> islands.forEach(mail::acknowledge);
       case TransportCommand.Resend resend ->
@@ -458,7 +480,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     stopLeading();
     Running now = running;
     if (now != null && next == term) {
-      dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link);
+      dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link, courier);
       now.loop.execute(() -> now.intake.leadAs(next));
       meter.beginLead();
       meter.lead(now.link, now.loop);
@@ -503,8 +525,7 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   }
 
   private void admit(TransportCommand.Admit command) {
-    List<Boolean> kept = command.sealed().stream().map(this::keep).toList();
-    mail.deliver(command.runs());
+    List<Boolean> kept = take(command.runs(), command.sealed());
     Running now = running;
     if (now != null) {
       now.loop.execute(
@@ -517,9 +538,16 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
             }
           });
     }
+  }
+
+  /** Says of each sealed packet whether it was kept. */
+  private List<Boolean> take(List<Run> runs, List<Arrival> sealed) {
+    List<Boolean> kept = sealed.stream().map(this::keep).toList();
+    mail.deliver(runs);
     if (dispatcher != null) {
       replica.loop().execute(dispatcher::deliver);
     }
+    return kept;
   }
 
   private boolean keep(Arrival arrival) {

@@ -1,5 +1,7 @@
 package interisland.dtn.stream;
 
+import org.jspecify.annotations.Nullable;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.github.luben.zstd.Zstd;
 import interisland.base.codec.Cbor;
@@ -36,6 +38,16 @@ public sealed interface TransportCommand extends Command<Boolean> {
       }
     }
   }
+
+  /** Has the leader write what awaits an island, for a while, though no link could take it. */
+  record Gather(String island) implements TransportCommand {}
+
+  /** As {@link Admit}, for packets from a file. Gives false if custody has no room for some. */
+  record Carried(List<Run> runs, List<Arrival> sealed) implements TransportCommand {}
+
+  /** All packets of a file have been taken in. It may bring the receipt for one of ours. */
+  record Receipted(String from, Courier.Manifest taken, Courier.@Nullable Manifest receipt)
+      implements TransportCommand {}
 
   /** Hands some whole messages to their readers. */
   record Deliver() implements TransportCommand {}

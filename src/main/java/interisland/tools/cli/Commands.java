@@ -33,6 +33,7 @@ final class Commands {
           ZoneCommands.class,
           ZoneCommands.History.class,
           PlanCommand.class,
+          LinkCommands.class,
           PartyCommands.class,
           SiteCommands.class,
           KeyCommands.class,

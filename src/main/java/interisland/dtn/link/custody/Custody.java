@@ -314,6 +314,11 @@ public final class Custody {
     return shelf(lane).next();
   }
 
+  /** Every lane that has ever had a packet. */
+  public Set<CustodyQueue> lanes() {
+    return Set.copyOf(shelves.keySet());
+  }
+
   public boolean holdsBelow(CustodyQueue lane, long index) {
     return shelf(lane).held().first() < index;
   }
