@@ -953,6 +953,7 @@ paths:
         - {name: stale_after_s, in: query, schema: {type: integer}, description: "The staleness bound; 172800 by default."}
         - {name: min_ttl_s, in: query, schema: {type: integer}, description: "The floor under TTLs; 300 by default."}
         - {name: max_names, in: query, schema: {type: integer}, description: "By default it suits the gateway's memory."}
+        - {name: trust_ad, in: query, schema: {type: boolean}, description: "Pass on its AD flag."}
         - {name: queries_at_once, in: query, schema: {type: integer}, description: "32 by default."}
         - {name: types, in: query, schema: {type: string}, description: "The types to fetch, with commas between."}
       responses:
@@ -1561,6 +1562,7 @@ components:
         names: {type: integer}
         failing: {type: integer}
         max_names: {type: integer}
+        trust_ad: {type: boolean}
         queries_at_once: {type: integer}
         min_ttl_s: {type: integer}
         stale_after_s: {type: integer}

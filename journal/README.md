@@ -96,6 +96,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [ad-flag](ad-flag.md) | passing on a validating resolver's word |
 | [hearing-of-answers](hearing-of-answers.md) | a command that runs when tickets are answered |
 | [wanted-names](wanted-names.md) | why a wanted name is a stored wish |
 | [tickets](tickets.md) | how tickets are stored |

@@ -39,7 +39,17 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int ADDRESS_AWAITED = 203;
 
+  /**
+   * In place of a {@link #CONFIRMED_AT} record's type: a trusted resolver set AD on every reply that
+   * the verdict was made of. It has no time. Version 0.6 passes it on, and ignores it.
+   */
+  public static final int AUTHENTIC = 204;
+
   public static final int EVERY_TYPE = 0;
+
+  public static Rr authentic(Name name) {
+    return confirmedAt(name, AUTHENTIC, 0);
+  }
 
   /** Whether records of a type speak of the verdict, and are not the name's own. */
   public static boolean isNote(int type) {

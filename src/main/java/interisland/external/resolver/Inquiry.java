@@ -1,5 +1,7 @@
 package interisland.external.resolver;
 
+import java.util.stream.Stream;
+
 import static interisland.external.xfr.DnsClient.unsound;
 
 import interisland.base.health.Failures;
@@ -87,7 +89,7 @@ record Inquiry(
   }
 
   /** One reply, with the SOA of its denial. */
-  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, @Nullable Rr soa) {
+  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, @Nullable Rr soa, boolean authentic) {
     boolean isGateways() {
       return soa != null && Delegations.isResolvers(soa);
     }
@@ -113,7 +115,7 @@ record Inquiry(
         .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
-                Verdict alias = new Verdict(Verdict.Kind.EXISTS, first.records, List.of());
+                Verdict alias = marked(new Verdict(Verdict.Kind.EXISTS, first.records, List.of()), first.authentic);
                 return CompletableFuture.completedFuture(
                     new Finding(
                         alias, first.ttlS, new TreeMap<>(), false, first.stale, false, Map.of()));
@@ -144,6 +146,7 @@ record Inquiry(
     int bytes = 0;
     boolean stale = false;
     boolean denied = true;
+    boolean authentic = way.trustsAd();
     boolean witnessed = false;
     for (var entry : parts.entrySet()) {
       int type = entry.getKey();
@@ -172,6 +175,7 @@ record Inquiry(
         bytes += size;
         stale |= part.stale;
         denied &= part.absent;
+        authentic &= part.authentic;
         witnessed |= part.soa != null;
         ttlS = Math.min(ttlS, part.ttlS);
       }
@@ -184,18 +188,27 @@ record Inquiry(
       reusable.clear();
     }
     if (denied && failures.isEmpty()) {
-      return new Finding(way.denial(name), ttlS, failures, denied, stale, witnessed, reusable);
+      return new Finding(marked(way.denial(name), authentic), ttlS, failures, denied, stale, witnessed, reusable);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
     return new Finding(
-        new Verdict(Verdict.Kind.EXISTS, records, List.of()),
+        marked(new Verdict(Verdict.Kind.EXISTS, records, List.of()), authentic),
         ttlS,
         failures,
         denied,
         stale,
         witnessed,
         reusable);
+  }
+
+  private Verdict marked(Verdict verdict, boolean authentic) {
+    return authentic
+        ? new Verdict(
+            verdict.kind(),
+            Stream.concat(verdict.records().stream(), Stream.of(Verdict.authentic(name))).sorted().toList(),
+            List.of())
+        : verdict;
   }
 
   private CompletableFuture<Part> ask(int type, Map<Integer, Part> earlier) {
@@ -227,6 +240,9 @@ record Inquiry(
   private CompletableFuture<Part> ask(Server server, int type) {
     Message query = client.newQuery(name, type);
     query.getHeader().setFlag(Flags.RD);
+    if (way.trustsAd()) {
+      query.getHeader().setFlag(Flags.AD);
+    }
     return client.askWithEdns(server, query).thenApply(reply -> read(reply, type));
   }
 
@@ -255,7 +271,7 @@ record Inquiry(
       if (record instanceof SOARecord soa) {
         checkDenial(absent, type, Rr.of(soa));
         return new Part(
-            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, Rr.of(soa));
+            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, Rr.of(soa), own.authentic);
       }
       refers |= record.getType() == Type.NS;
     }
@@ -267,7 +283,7 @@ record Inquiry(
     }
     checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
-    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null);
+    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null, own.authentic);
   }
 
   /** An overridden name exists, so an override denies only types. */
@@ -291,7 +307,8 @@ record Inquiry(
         ttlS = Math.min(ttlS, record.getTTL());
       }
     }
-    return new Part(false, List.copyOf(records), ttlS, isStale(reply), null);
+    boolean authentic = way.trustsAd() && reply.getHeader().getFlag(Flags.AD);
+    return new Part(false, List.copyOf(records), ttlS, isStale(reply), null, authentic);
   }
 
   /** Whether the resolver answered from its cache because it could not do better (RFC 8767). */

@@ -30,7 +30,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
   /** After a look that confirmed nothing. */
   static Renewal unchanged(Name name, Verdict held) {
     List<Rr> records =
-        held.records().stream().filter(each -> each.type() != Verdict.CONFIRMED_AT).toList();
+        held.records().stream().filter(each -> !isTime(each)).toList();
     return new Renewal(
         name,
         new Verdict(held.kind(), records, List.of()),
@@ -52,6 +52,9 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     List<Rr> records = new ArrayList<>(finding.verdict().records());
     records.removeIf(record -> record.type() == Verdict.KNOWN_TYPES);
     records.add(Verdict.knownTypes(name, known));
+    if (!held.records().contains(Verdict.authentic(name))) {
+      records.remove(Verdict.authentic(name)); // what is kept had no AD
+    }
     held.records().stream().filter(record -> kept.contains(record.type())).forEach(records::add);
     records.sort(null);
     Map<Integer, Long> before = times(held);
@@ -159,10 +162,15 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
         plain.kind(), Stream.concat(plain.records().stream(), marks).sorted().toList(), List.of());
   }
 
+  private static boolean isTime(Rr record) {
+    return record.type() == Verdict.CONFIRMED_AT
+        && Verdict.confirmedType(record.data(), 0) != Verdict.AUTHENTIC;
+  }
+
   private static Map<Integer, Long> times(Verdict verdict) {
     Map<Integer, Long> times = new TreeMap<>();
     for (Rr record : verdict.records()) {
-      if (record.type() == Verdict.CONFIRMED_AT) {
+      if (isTime(record)) {
         times.put(Verdict.confirmedType(record.data(), 0), Verdict.confirmedTime(record.data(), 0));
       }
     }

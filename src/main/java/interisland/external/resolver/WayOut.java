@@ -1,5 +1,8 @@
 package interisland.external.resolver;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+
 import static interisland.base.health.Refusal.invalid;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -23,6 +26,9 @@ import org.xbill.DNS.Type;
  * @param minTtlS the least time between two looks at a name, and the TTL of every record
  * @param types the record types that are asked for; A is always the first
  * @param window {@link #queriesAtOnce}, or null for the default, which format 6 did not store
+ * @param trustsAd whether the resolver's AD flag is passed on, which DANE and SSHFP need. It is off
+ *     by default, since whoever is on the way to the resolver can forge that flag. Turn it on for a
+ *     validating resolver on this machine or a trusted network. See journal/ad-flag.md
  */
 public record WayOut(
     Name apex,
@@ -31,7 +37,8 @@ public record WayOut(
     int minTtlS,
     int maxNames,
     List<Integer> types,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer window) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer window,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean trustsAd) {
   public static final int DEFAULT_QUERIES_AT_ONCE = 32;
   public static final int MOST_QUERIES_AT_ONCE = 1024;
   public static final int DEFAULT_MIN_TTL_S = 300;
@@ -87,7 +94,7 @@ public record WayOut(
       int minTtlS,
       int maxNames,
       List<Integer> types) {
-    this(apex, resolver, staleAfterMs, minTtlS, maxNames, types, null);
+    this(apex, resolver, staleAfterMs, minTtlS, maxNames, types, null, false);
   }
 
   /** The limit of names that suits a gateway with a heap of this size. */
@@ -108,8 +115,12 @@ public record WayOut(
     return Math.ceilDiv(usual * queriesAtOnce(), DEFAULT_QUERIES_AT_ONCE);
   }
 
+  public WayOut trustingAd(boolean trusts) {
+    return new WayOut(apex, resolver, staleAfterMs, minTtlS, maxNames, types, window, trusts);
+  }
+
   WayOut withBound(long boundMs) {
-    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window);
+    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window, trustsAd);
   }
 
   /** The least weight of a requester that has asked for a good part of the limit. */

@@ -51,6 +51,7 @@ public final class OutsideRoutes implements RouteGroup {
         "stale_after_s",
         "min_ttl_s",
         "max_names",
+        "trust_ad",
         "queries_at_once",
         "types");
     router.post("/v1/admin/resolvers/remove", this::close, "zone");
@@ -86,7 +87,7 @@ public final class OutsideRoutes implements RouteGroup {
             number(
                 call,
                 "queries_at_once",
-                known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)));
+                known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)), call.parameter("trust_ad").isPresent() ? call.flag("trust_ad") : known.filter(WayOut::trustsAd).isPresent());
     OwnZones.checkBound(way.staleAfterMs());
     var _ = orders.give(new OutsideCommand.Open(way));
     list(call);
@@ -118,6 +119,7 @@ public final class OutsideRoutes implements RouteGroup {
           .put("failing", standing.failing())
           .put("max_names", way.maxNames())
           .put("queries_at_once", way.queriesAtOnce())
+          .put("trust_ad", way.trustsAd())
           .put("min_ttl_s", way.minTtlS())
           .put("stale_after_s", way.staleAfterMs() / 1000)
           .put("trouble", standing.trouble())

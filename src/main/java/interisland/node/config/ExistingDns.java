@@ -81,12 +81,13 @@ final class ExistingDns {
             .optional("types")
             .map(value -> value.list(item -> item.parsed(WayOut::type)))
             .orElse(WayOut.DEFAULT_TYPES);
+    boolean trustsAd = section.flag("trust_ad", false);
     int queriesAtOnce =
         section
             .optional("queries_at_once")
             .map(value -> value.count(1, WayOut.MOST_QUERIES_AT_ONCE))
             .orElse(WayOut.DEFAULT_QUERIES_AT_ONCE);
-    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce);
+    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce, trustsAd);
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys, Set<String> seen) {

@@ -73,6 +73,12 @@ final class ResolverCommand {
     private @Nullable Long queriesAtOnce;
 
     @Option(
+        names = "--trust-ad",
+        negatable = true,
+        description = "Pass on the AD flag of this resolver, which validates and cannot be spoofed.")
+    private @Nullable Boolean trustsAd;
+
+    @Option(
         names = "--types",
         paramLabel = "A,AAAA,...",
         description = "The record types to fetch. Default: the 14 usual ones.")
@@ -97,6 +103,7 @@ final class ResolverCommand {
           minTtlS,
           "max_names",
           maxNames,
+          "trust_ad", trustsAd,
           "queries_at_once",
           queriesAtOnce,
           "types",

@@ -42,6 +42,9 @@ final class ChainStep {
   /** The age of what was read for the name, if it has one apart from its zone's, or else 0. */
   long ownAgeMs;
 
+  /** See {@link Verdict#AUTHENTIC}. */
+  boolean authentic;
+
   /** Starts on the name that has been written to {@link #name}. */
   void start(int nameLength, long nameHash) {
     length = nameLength;
@@ -51,6 +54,7 @@ final class ChainStep {
     redirects = false;
     repeats = false;
     ownAgeMs = 0;
+    authentic = false;
   }
 
   /** Selects the set of a type, or for ANY the first set, and says whether there is one. */
@@ -92,13 +96,16 @@ final class ChainStep {
     return silent;
   }
 
-  /** Sets {@link #ownAgeMs} for a type, by the origin's clock. It leaves nothing selected. */
+  /** Sets {@link #authentic}, and {@link #ownAgeMs} for a type, by the origin's clock. It leaves nothing selected. */
   void readOwnAge(int type, long now, Zones zones, Zone of) {
     byte[] bytes = node.bytes();
     select(Verdict.CONFIRMED_AT);
+    authentic = false;
     for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
       int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
-      if (covered == type || covered == Verdict.EVERY_TYPE) {
+      if (covered == Verdict.AUTHENTIC) {
+        authentic = true;
+      } else if (covered == type || covered == Verdict.EVERY_TYPE) {
         long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
         long aheadMs = zones.confirmedAt(ZoneInfo.aheadSource(of.info().origin()));
         ownAgeMs = Math.max(ownAgeMs, zones.ageMs(of, time - aheadMs, now));

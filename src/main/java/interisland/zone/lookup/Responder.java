@@ -224,6 +224,9 @@ public final class Responder {
 
   private Outcome reply(Query query, Status status) {
     int flags = available(query) | (walk.isAuthoritative() ? ResponseWriter.AA : 0);
+    if ((query.dnssecOk || (query.flags & ResponseWriter.AD) != 0) && walk.isAuthentic()) {
+      flags |= ResponseWriter.AD;
+    }
     int rcode =
         switch (status) {
           case NXDOMAIN -> Rcode.NXDOMAIN;

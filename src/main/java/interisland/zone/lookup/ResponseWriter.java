@@ -18,6 +18,7 @@ final class ResponseWriter implements RecordSink {
   static final int AA = 0x0400;
   static final int TC = 0x0200;
   static final int RA = 0x0080;
+  static final int AD = 0x0020;
 
   private static final int CD = 0x0010;
   private static final int POINTER = 0xc000;

@@ -235,6 +235,19 @@ final class Walk {
   }
 
   /** False if the name asked for is itself delegated away. */
+  /** Whether a trusted resolver has validated every step of the chain. */
+  boolean isAuthentic() {
+    boolean all =
+        (status == Status.OK || status == Status.NODATA || status == Status.NXDOMAIN)
+            && answeredSoa == null
+            && stoodInFor == null;
+    for (int i = 0; all && i < count; i++) {
+      Zone zone = links[i].zone;
+      all = links[i].authentic && zone != null && !zone.whole();
+    }
+    return all;
+  }
+
   boolean isAuthoritative() {
     return status != Status.REFERRAL || count > 1;
   }
