@@ -1262,6 +1262,14 @@ paths:
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/admin/backup/saved:
+    post:
+      summary: Note that a backup was saved and read back, for the metric of its age
+      x-access: island-admin
+      security: [{token: []}]
+      responses:
+        "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/admin/backup/rounds:
     get:
       summary: Learn whether a backup was made void while it was taken

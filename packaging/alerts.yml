@@ -25,6 +25,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses updates and tickets until it has more disk."
+      - alert: InterislandBackupOld
+        expr: interisland_backup_age_seconds > 2 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The island of {{ $labels.instance }} has had no backup for two days. See `journalctl -u interisland-backup`."
       - alert: InterislandZonesStale
         expr: interisland_zones_stale > 0
         for: 10m

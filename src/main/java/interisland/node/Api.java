@@ -1,13 +1,12 @@
 package interisland.node;
 
-import interisland.node.admin.LinkRoutes;
-
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Access;
 import interisland.node.admin.DiagnosisRoutes;
 import interisland.node.admin.DirectoryRoutes;
 import interisland.node.admin.FeedRoutes;
 import interisland.node.admin.HealthWatch;
+import interisland.node.admin.LinkRoutes;
 import interisland.node.admin.NameRoutes;
 import interisland.node.admin.OutsideRoutes;
 import interisland.node.admin.RecordedOrders;

@@ -30,7 +30,8 @@ import org.xbill.DNS.Rcode;
 final class NodeReport implements StatusRoutes.Extras {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private record Traffic(FeedStatus feeds, List<SiteStatus> sites, TransportStatus post) {}
+  private record Traffic(
+      FeedStatus feeds, List<SiteStatus> sites, TransportStatus post, long backupAgeMs) {}
 
   private final Gateway gateway;
   private final HealthWatch watch;
@@ -129,6 +130,10 @@ final class NodeReport implements StatusRoutes.Extras {
         .ifPresent(
             traffic -> {
               addFeeds(metrics, traffic.feeds());
+              metrics.gauge(
+                  "backup_age_seconds",
+                  "Since the island's last backup, or else its founding.",
+                  Math.max(0, traffic.backupAgeMs / 1000));
               traffic
                   .post()
                   .neighbours()
@@ -170,10 +175,11 @@ final class NodeReport implements StatusRoutes.Extras {
                   .thenComposeAsync(
                       feeds -> {
                         List<SiteStatus> sites = SiteStatus.of(island, feeds);
+                        long age = island.state().clock().now() - island.orders().backedUpAt();
                         return island
                             .transport()
                             .status()
-                            .thenApply(post -> new Traffic(feeds, sites, post));
+                            .thenApply(post -> new Traffic(feeds, sites, post, age));
                       },
                       island.state().loop()),
               PATIENCE));

@@ -40,8 +40,8 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
   public static final int ADDRESS_AWAITED = 203;
 
   /**
-   * In place of a {@link #CONFIRMED_AT} record's type: a trusted resolver set AD on every reply that
-   * the verdict was made of. It has no time. Version 0.6 passes it on, and ignores it.
+   * In place of a {@link #CONFIRMED_AT} record's type: a trusted resolver set AD on every reply
+   * that the verdict was made of. It has no time. Version 0.6 passes it on, and ignores it.
    */
   public static final int AUTHENTIC = 204;
 

@@ -1,7 +1,5 @@
 package interisland.dtn.stream;
 
-import java.io.OutputStream;
-
 import interisland.base.codec.Cbor;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -16,6 +14,7 @@ import interisland.dtn.link.frame.Ranges;
 import interisland.dtn.link.routing.Topology;
 import interisland.federation.Party;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,8 +70,12 @@ public final class Courier {
       List<Progress.Release> manifest = new ArrayList<>();
       for (var lane : held.entrySet()) {
         CustodyQueue queue = lane.getKey();
-        boolean whole = queue.shared() ? queue.destination().equals(to) : leadsBy(to, queue.destination(), known, now);
-        for (Ranges.Run run : whole || queue.shared() ? lane.getValue().runs() : List.<Ranges.Run>of()) {
+        boolean whole =
+            queue.shared()
+                ? queue.destination().equals(to)
+                : leadsBy(to, queue.destination(), known, now);
+        for (Ranges.Run run :
+            whole || queue.shared() ? lane.getValue().runs() : List.<Ranges.Run>of()) {
           for (long index = run.from(); index < run.to(); index++) {
             byte[] packet = custody.read(queue, index);
             packet = whole || packet == null ? packet : ownPart(packet);
@@ -93,7 +96,12 @@ public final class Courier {
       MulticastPacket all = MulticastPacket.of(Packet.read(packet));
       List<MulticastPacket.Addressee> own =
           all.addressees().stream()
-              .filter(each -> known.name(each.number()).filter(name -> leadsBy(to, name, known, now)).isPresent())
+              .filter(
+                  each ->
+                      known
+                          .name(each.number())
+                          .filter(name -> leadsBy(to, name, known, now))
+                          .isPresent())
               .toList();
       return own.isEmpty() ? null : all.only(own).pack().getFirst().toBytes();
     }
@@ -115,7 +123,9 @@ public final class Courier {
   /** Refuses any party but another island whose key is known. */
   public Topology requireIsland(String party) {
     Topology known = topology.get();
-    if (party.equals(known.self()) || !known.knows(party) || known.party(party).kind() != Party.Kind.ISLAND) {
+    if (party.equals(known.self())
+        || !known.knows(party)
+        || known.party(party).kind() != Party.Kind.ISLAND) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, party + " is no other island of this federation");
     }
     return known;
@@ -131,7 +141,11 @@ public final class Courier {
       return null;
     }
     gatheredAt.values().removeIf(at -> replica.loop().nanos() - at > GATHER_NANOS);
-    return gatheredAt.keySet().stream().sorted().filter(reader -> leadsBy(reader, destination)).findFirst().orElse(null);
+    return gatheredAt.keySet().stream()
+        .sorted()
+        .filter(reader -> leadsBy(reader, destination))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether a file for one island takes the packets for a destination. */
@@ -182,7 +196,9 @@ public final class Courier {
       replica.store().put(key(end.from()), Cbor.encode(end.taken()));
     }
     Manifest receipt = end.receipt();
-    if (receipt != null && receipt.epoch == replica.epoch() && receipt.position <= replica.position()) {
+    if (receipt != null
+        && receipt.epoch == replica.epoch()
+        && receipt.position <= replica.position()) {
       custody.release(receipt.packets);
     }
   }

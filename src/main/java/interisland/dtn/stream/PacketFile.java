@@ -1,11 +1,10 @@
 package interisland.dtn.stream;
 
-import interisland.base.codec.MalformedException;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import interisland.federation.trust.Keyring;
 import java.io.DataInputStream;
@@ -153,7 +152,8 @@ public final class PacketFile {
       }
       List<byte[]> packets = new ArrayList<>();
       try {
-        for (var rest = new ByteReader(Arrays.copyOfRange(bytes, 1, length)); rest.remaining() > 0; ) {
+        for (var rest = new ByteReader(Arrays.copyOfRange(bytes, 1, length));
+            rest.remaining() > 0; ) {
           packets.add(rest.sized());
         }
       } catch (MalformedException _) {
@@ -167,7 +167,8 @@ public final class PacketFile {
     }
 
     private Refusal damaged() {
-      return Refusal.invalid("the file is damaged, or was not made with a key of " + from + " that is known here");
+      return Refusal.invalid(
+          "the file is damaged, or was not made with a key of " + from + " that is known here");
     }
   }
 }

@@ -48,7 +48,8 @@ final class StreamLeader {
       Supplier<Topology> topology,
       StreamTable correspondents,
       Custody custody,
-      Link link, Courier courier) {
+      Link link,
+      Courier courier) {
     this.courier = courier;
     this.replica = replica;
     this.topology = topology;
@@ -87,8 +88,7 @@ final class StreamLeader {
     List<String> due = new ArrayList<>();
     for (PeerStreams them : correspondents.owedAck()) {
       AckPace pace = paces.get(them.island);
-      if (correspondents.needsAck(them)
-          && mayAcknowledge(them, pace, now)) {
+      if (correspondents.needsAck(them) && mayAcknowledge(them, pace, now)) {
         long back =
             topology.get().routes().roundTrip(replica.island(), them.island, now).orElse(now);
         boolean direct = topology.get().routes().plan().isSpur(replica.island(), them.island);
@@ -103,7 +103,9 @@ final class StreamLeader {
   private boolean mayAcknowledge(PeerStreams them, @Nullable AckPace pace, long now) {
     return courier.readerFor(them.island) != null
         || ((pace == null || pace.isDue(them, now))
-            && link.queued(new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island())) == 0
+            && link.queued(
+                    new CustodyQueue(StreamState.ACK_PRIORITY, them.island, replica.island()))
+                == 0
             && link.room(them.island, StreamState.ACK_PRIORITY) > 0);
   }
 

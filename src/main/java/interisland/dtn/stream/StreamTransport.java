@@ -371,7 +371,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
       @Override
       public boolean canReach(String party) {
         Link link = linkTo(party, Channel.CONTROL);
-        return isCarried(party, Channel.CONTROL) || (link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0);
+        return isCarried(party, Channel.CONTROL)
+            || (link != null && link.room(party, Packet.NOTICE_PRIORITY) > 0);
       }
 
       @Override
@@ -480,7 +481,8 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
     stopLeading();
     Running now = running;
     if (now != null && next == term) {
-      dispatcher = new StreamLeader(replica, this::topology, correspondents, custody, now.link, courier);
+      dispatcher =
+          new StreamLeader(replica, this::topology, correspondents, custody, now.link, courier);
       now.loop.execute(() -> now.intake.leadAs(next));
       meter.beginLead();
       meter.lead(now.link, now.loop);

@@ -1,7 +1,5 @@
 package interisland.dtn.stream;
 
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.github.luben.zstd.Zstd;
 import interisland.base.codec.Cbor;
@@ -13,6 +11,7 @@ import interisland.dtn.link.frame.Ranges;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What changes the transport. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -364,7 +364,8 @@ final class Fetcher {
    * news, and a real server's denial needs no probe.
    */
   private boolean isEcho(Name name, Entry entry, Verdict held, Inquiry.Finding finding) {
-    List<Rr> found = finding.verdict().records().stream().filter(each -> !Verdict.isNote(each.type())).toList();
+    List<Rr> found =
+        finding.verdict().records().stream().filter(each -> !Verdict.isNote(each.type())).toList();
     boolean isAlias = Admission.has(found, Type.CNAME);
     if (isAlias ? !held.records().containsAll(found) : finding.witnessed()) {
       echoes.forget(name);

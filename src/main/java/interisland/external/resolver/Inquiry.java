@@ -1,7 +1,5 @@
 package interisland.external.resolver;
 
-import java.util.stream.Stream;
-
 import static interisland.external.xfr.DnsClient.unsound;
 
 import interisland.base.health.Failures;
@@ -28,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
@@ -89,7 +88,13 @@ record Inquiry(
   }
 
   /** One reply, with the SOA of its denial. */
-  record Part(boolean absent, List<Rr> records, long ttlS, boolean stale, @Nullable Rr soa, boolean authentic) {
+  record Part(
+      boolean absent,
+      List<Rr> records,
+      long ttlS,
+      boolean stale,
+      @Nullable Rr soa,
+      boolean authentic) {
     boolean isGateways() {
       return soa != null && Delegations.isResolvers(soa);
     }
@@ -115,7 +120,10 @@ record Inquiry(
         .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
-                Verdict alias = marked(new Verdict(Verdict.Kind.EXISTS, first.records, List.of()), first.authentic);
+                Verdict alias =
+                    marked(
+                        new Verdict(Verdict.Kind.EXISTS, first.records, List.of()),
+                        first.authentic);
                 return CompletableFuture.completedFuture(
                     new Finding(
                         alias, first.ttlS, new TreeMap<>(), false, first.stale, false, Map.of()));
@@ -188,7 +196,8 @@ record Inquiry(
       reusable.clear();
     }
     if (denied && failures.isEmpty()) {
-      return new Finding(marked(way.denial(name), authentic), ttlS, failures, denied, stale, witnessed, reusable);
+      return new Finding(
+          marked(way.denial(name), authentic), ttlS, failures, denied, stale, witnessed, reusable);
     }
     records.add(Verdict.knownTypes(name, known));
     records.sort(null);
@@ -206,7 +215,9 @@ record Inquiry(
     return authentic
         ? new Verdict(
             verdict.kind(),
-            Stream.concat(verdict.records().stream(), Stream.of(Verdict.authentic(name))).sorted().toList(),
+            Stream.concat(verdict.records().stream(), Stream.of(Verdict.authentic(name)))
+                .sorted()
+                .toList(),
             List.of())
         : verdict;
   }
@@ -271,7 +282,12 @@ record Inquiry(
       if (record instanceof SOARecord soa) {
         checkDenial(absent, type, Rr.of(soa));
         return new Part(
-            absent, List.of(), Math.min(soa.getTTL(), soa.getMinimum()), own.stale, Rr.of(soa), own.authentic);
+            absent,
+            List.of(),
+            Math.min(soa.getTTL(), soa.getMinimum()),
+            own.stale,
+            Rr.of(soa),
+            own.authentic);
       }
       refers |= record.getType() == Type.NS;
     }
@@ -283,7 +299,8 @@ record Inquiry(
     }
     checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
-    return new Part(absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null, own.authentic);
+    return new Part(
+        absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null, own.authentic);
   }
 
   /** An overridden name exists, so an override denies only types. */

@@ -29,8 +29,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
 
   /** After a look that confirmed nothing. */
   static Renewal unchanged(Name name, Verdict held) {
-    List<Rr> records =
-        held.records().stream().filter(each -> !isTime(each)).toList();
+    List<Rr> records = held.records().stream().filter(each -> !isTime(each)).toList();
     return new Renewal(
         name,
         new Verdict(held.kind(), records, List.of()),

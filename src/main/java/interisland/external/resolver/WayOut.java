@@ -1,11 +1,10 @@
 package interisland.external.resolver;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-
 import static interisland.base.health.Refusal.invalid;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.xfr.Server;
@@ -38,7 +37,8 @@ public record WayOut(
     int maxNames,
     List<Integer> types,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer window,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean trustsAd) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean trustsAd) {
   public static final int DEFAULT_QUERIES_AT_ONCE = 32;
   public static final int MOST_QUERIES_AT_ONCE = 1024;
   public static final int DEFAULT_MIN_TTL_S = 300;

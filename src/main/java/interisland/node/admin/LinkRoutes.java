@@ -1,7 +1,5 @@
 package interisland.node.admin;
 
-import org.jspecify.annotations.Nullable;
-
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -23,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what awaits another island to a file, and takes such a file in. */
 public final class LinkRoutes implements RouteGroup {
@@ -70,7 +69,8 @@ public final class LinkRoutes implements RouteGroup {
     call.setHeader(LACKING_HEADER, Integer.toString(gather(call, party)));
     orders
         .read(() -> courier.load(party))
-        .writeTo(new BufferedOutputStream(call.stream("application/octet-stream")), random.nextLong());
+        .writeTo(
+            new BufferedOutputStream(call.stream("application/octet-stream")), random.nextLong());
   }
 
   /**
@@ -84,7 +84,8 @@ public final class LinkRoutes implements RouteGroup {
     long written = -1;
     int quiet = 0;
     int sinceComplete = 0;
-    while (quiet < (heads.isEmpty() ? QUIET_POLLS : PATIENT_POLLS) && sinceComplete < PATIENT_POLLS) {
+    while (quiet < (heads.isEmpty() ? QUIET_POLLS : PATIENT_POLLS)
+        && sinceComplete < PATIENT_POLLS) {
       permit.run();
       requireRoom();
       var _ = orders.give(new TransportCommand.Gather(party));
@@ -106,7 +107,8 @@ public final class LinkRoutes implements RouteGroup {
   private Map<Owed, FeedStatus.Delivery> unsent(String party) {
     Map<Owed, FeedStatus.Delivery> unsent = new HashMap<>();
     for (FeedStatus.Downstream next : island.feeds().status().subscribers()) {
-      for (FeedStatus.Delivery zone : courier.leadsBy(party, next.island()) ? next.zones() : List.<FeedStatus.Delivery>of()) {
+      for (FeedStatus.Delivery zone :
+          courier.leadsBy(party, next.island()) ? next.zones() : List.<FeedStatus.Delivery>of()) {
         if (!zone.forked() && !isSent(zone, zone.head())) {
           unsent.put(new Owed(next.island(), zone.zone()), zone);
         }
@@ -119,7 +121,9 @@ public final class LinkRoutes implements RouteGroup {
     call.grant().require(Right.ADMIN);
     PacketFile.Reader file = new PacketFile.Reader(call.body());
     if (!file.to.equals(island.state().island())) {
-      throw Refusal.invalid("the file is from %s for %s, and this is %s".formatted(file.from, file.to, island.state().island()));
+      throw Refusal.invalid(
+          "the file is from %s for %s, and this is %s"
+              .formatted(file.from, file.to, island.state().island()));
     }
     long packets = 0;
     for (boolean ended = false; !ended; ) {
@@ -128,7 +132,9 @@ public final class LinkRoutes implements RouteGroup {
       PacketFile.Part part = file.next(known.keyring());
       requireRoom();
       if (!orders.give(Courier.command(known, file.from, part))) {
-        throw new Refusal(Refusal.Reason.TOO_MANY, "this island holds too many packets for others; import the file again later");
+        throw new Refusal(
+            Refusal.Reason.TOO_MANY,
+            "this island holds too many packets for others; import the file again later");
       }
       packets += part.packets().size();
       ended = part.note() != null;

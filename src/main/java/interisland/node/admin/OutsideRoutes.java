@@ -87,7 +87,10 @@ public final class OutsideRoutes implements RouteGroup {
             number(
                 call,
                 "queries_at_once",
-                known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)), call.parameter("trust_ad").isPresent() ? call.flag("trust_ad") : known.filter(WayOut::trustsAd).isPresent());
+                known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)),
+            call.parameter("trust_ad").isPresent()
+                ? call.flag("trust_ad")
+                : known.filter(WayOut::trustsAd).isPresent());
     OwnZones.checkBound(way.staleAfterMs());
     var _ = orders.give(new OutsideCommand.Open(way));
     list(call);

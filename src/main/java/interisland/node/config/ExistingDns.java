@@ -87,7 +87,8 @@ final class ExistingDns {
             .optional("queries_at_once")
             .map(value -> value.count(1, WayOut.MOST_QUERIES_AT_ONCE))
             .orElse(WayOut.DEFAULT_QUERIES_AT_ONCE);
-    return () -> new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce, trustsAd);
+    return () ->
+        new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce, trustsAd);
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys, Set<String> seen) {

@@ -29,4 +29,7 @@ public sealed interface OrderCommand extends Command<Object> {
   record First(Lease lease, List<Name> zones, byte[] command) implements OrderCommand {}
 
   record Ended(long number, String outcome) implements OrderCommand {}
+
+  /** A backup has been saved and read back. */
+  record BackedUp() implements OrderCommand {}
 }

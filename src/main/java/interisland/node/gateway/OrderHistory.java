@@ -16,6 +16,7 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
   public static final int KEPT = 10_000;
 
   private static final byte[] COUNT = Keyspace.ORDERS.key(0).toBytes();
+  private static final byte[] BACKED_UP = Keyspace.ORDERS.key(2).toBytes();
 
   /**
    * One order.
@@ -48,6 +49,10 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
   @Override
   public Object apply(OrderCommand command) {
     return switch (command) {
+      case OrderCommand.BackedUp _ -> {
+        state.store().put(BACKED_UP, Cbor.encode(state.time()));
+        yield count();
+      }
       case OrderCommand.First first -> {
         lastChanges.requireInTime(first.lease(), first.zones());
         lastChanges.ordered(first.lease());
@@ -71,6 +76,12 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
         yield number;
       }
     };
+  }
+
+  /** The mission time of the last backup, or else of the epoch's beginning. */
+  public long backedUpAt() {
+    byte[] row = state.store().get(BACKED_UP);
+    return row == null ? state.epoch() : Cbor.decode(row, Long.class);
   }
 
   private long count() {

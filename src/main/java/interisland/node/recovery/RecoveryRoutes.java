@@ -13,6 +13,7 @@ import interisland.node.config.Addresses;
 import interisland.node.config.Labels;
 import interisland.node.config.PeerReach;
 import interisland.node.gateway.Gateway;
+import interisland.node.gateway.OrderCommand;
 import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
@@ -33,6 +34,8 @@ import tools.jackson.databind.JsonNode;
 public final class RecoveryRoutes implements RouteGroup {
   public static final String MEMBERS = "/v1/admin/members";
   public static final String BACKUP = "/v1/admin/backup";
+
+  public static final String SAVED = "/v1/admin/backup/saved";
 
   public static final String UPGRADE = "/v1/upgrade";
 
@@ -62,6 +65,7 @@ public final class RecoveryRoutes implements RouteGroup {
   public void addTo(Router router) {
     router.get(MEMBERS, this::members).post(MEMBERS, this::change).add("GET", BACKUP, this::backUp);
     ceilings.addTo(router);
+    router.post(SAVED, this::saved);
     router.post(UPGRADE, this::upgrade);
   }
 
@@ -132,6 +136,12 @@ public final class RecoveryRoutes implements RouteGroup {
     } finally {
       backups.release();
     }
+  }
+
+  private void saved(Call call) throws IOException {
+    call.grant().require(Right.ADMIN);
+    var _ = Call.await(gateway.island().state().propose(new OrderCommand.BackedUp()));
+    call.json(200, Map.of("changed", true));
   }
 
   /** Checkpoints share their large files, so one may have lain unread on the disk for months. */

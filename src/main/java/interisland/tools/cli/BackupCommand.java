@@ -100,6 +100,11 @@ final class BackupCommand implements Callable<Integer> {
                 .formatted(file, e.getMessage()));
       }
     }
+    try {
+      var _ = island.post(RecoveryRoutes.SAVED, new byte[0]);
+    } catch (IOException e) {
+      output.note("The backup is saved, but the island could not note its time: " + e.getMessage());
+    }
     return label;
   }
 

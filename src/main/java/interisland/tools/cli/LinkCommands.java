@@ -1,9 +1,10 @@
 package interisland.tools.cli;
 
+import interisland.base.codec.Json;
+import interisland.base.store.Folders;
 import interisland.dtn.stream.PacketFile;
 import interisland.node.admin.LinkRoutes;
 import interisland.node.recovery.RecoveryRoutes;
-import interisland.base.codec.Json;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +13,6 @@ import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import interisland.base.store.Folders;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -34,7 +34,8 @@ final class LinkCommands {
     }
   }
 
-  private static void copy(InputStream in, OutputStream out, Output output, String ofAll) throws IOException {
+  private static void copy(InputStream in, OutputStream out, Output output, String ofAll)
+      throws IOException {
     byte[] step = new byte[STEP_BYTES];
     for (int steps = 1, read; (read = in.readNBytes(step, 0, step.length)) > 0; steps++) {
       out.write(step, 0, read);
@@ -58,13 +59,23 @@ final class LinkCommands {
     JsonNode send() throws IOException {
       long packets = BackupDraft.replace(file, this::download).packets();
       return Json.MAPPER.valueToTree(
-          Map.of("party", party, "packets", packets, "bytes", Files.size(file), "zones_lacking", lacking));
+          Map.of(
+              "party",
+              party,
+              "packets",
+              packets,
+              "bytes",
+              Files.size(file),
+              "zones_lacking",
+              lacking));
     }
 
     private PacketFile.Label download(Path draft) throws IOException {
       output.note("[1/2] gathering what awaits " + party);
       URLConnection reply =
-          target.authorized().beginDownload(path(LinkRoutes.EXPORT, "party", party), RecoveryRoutes.PATIENCE);
+          target
+              .authorized()
+              .beginDownload(path(LinkRoutes.EXPORT, "party", party), RecoveryRoutes.PATIENCE);
       try (InputStream in = reply.getInputStream();
           OutputStream out = Files.newOutputStream(draft)) {
         output.note("[2/2] writing " + file);
@@ -83,8 +94,12 @@ final class LinkCommands {
     @Override
     String describe(JsonNode result) {
       return "%s has %,d packets for %s (%,d bytes). They are also kept here, until they are acknowledged."
-              .formatted(file, result.path("packets").asLong(), party, result.path("bytes").asLong())
-          + (lacking == 0 ? "" : "\nIt lacks changes of %d zone(s), which are held back; see `interisland status`.".formatted(lacking));
+              .formatted(
+                  file, result.path("packets").asLong(), party, result.path("bytes").asLong())
+          + (lacking == 0
+              ? ""
+              : "\nIt lacks changes of %d zone(s), which are held back; see `interisland status`."
+                  .formatted(lacking));
     }
   }
 

@@ -75,7 +75,8 @@ final class ResolverCommand {
     @Option(
         names = "--trust-ad",
         negatable = true,
-        description = "Pass on the AD flag of this resolver, which validates and cannot be spoofed.")
+        description =
+            "Pass on the AD flag of this resolver, which validates and cannot be spoofed.")
     private @Nullable Boolean trustsAd;
 
     @Option(
@@ -103,7 +104,8 @@ final class ResolverCommand {
           minTtlS,
           "max_names",
           maxNames,
-          "trust_ad", trustsAd,
+          "trust_ad",
+          trustsAd,
           "queries_at_once",
           queriesAtOnce,
           "types",

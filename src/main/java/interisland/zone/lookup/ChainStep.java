@@ -96,7 +96,10 @@ final class ChainStep {
     return silent;
   }
 
-  /** Sets {@link #authentic}, and {@link #ownAgeMs} for a type, by the origin's clock. It leaves nothing selected. */
+  /**
+   * Sets {@link #authentic}, and {@link #ownAgeMs} for a type, by the origin's clock. It leaves
+   * nothing selected.
+   */
   void readOwnAge(int type, long now, Zones zones, Zone of) {
     byte[] bytes = node.bytes();
     select(Verdict.CONFIRMED_AT);

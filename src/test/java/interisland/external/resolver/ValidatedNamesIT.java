@@ -1,9 +1,9 @@
 package interisland.external.resolver;
 
+import static interisland.tools.lab.RunningLab.contact;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static interisland.tools.lab.RunningLab.contact;
 import interisland.external.xfr.StockServer;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
@@ -30,12 +30,15 @@ class ValidatedNamesIT {
       }
       assertThat(flags(lab, "www.signed.net.", "TLSA", "+noadflag", "+dnssec")).contains(" ad");
       assertThat(flags(lab, "www.signed.net.", "+noadflag")).doesNotContain(" ad");
-      for (String name : List.of("out.signed.net.", "in.plain.net.", "www.plain.net.", "tharsis.")) {
+      for (String name :
+          List.of("out.signed.net.", "in.plain.net.", "www.plain.net.", "tharsis.")) {
         assertThat(flags(lab, name)).as(name).doesNotContain(" ad");
       }
-      assertThat(lab.dig("tharsis-1", "+short", "in.signed.net.")).isEqualTo("www.signed.net.\n192.0.2.1\n");
+      assertThat(lab.dig("tharsis-1", "+short", "in.signed.net."))
+          .isEqualTo("www.signed.net.\n192.0.2.1\n");
 
-      lab.command("resolver", "add", ".", unbound.address(), "--no-trust-ad", "--island=earth").ok();
+      lab.command("resolver", "add", ".", unbound.address(), "--no-trust-ad", "--island=earth")
+          .ok();
       eventually(() -> assertThat(flags(lab, "www.signed.net.")).doesNotContain(" ad"));
     }
   }
@@ -63,9 +66,15 @@ class ValidatedNamesIT {
   }
 
   private static void serve(StockServer unbound) throws IOException {
-    String zone = "$TTL 5\n@ SOA ns a 1 60 60 600 5\n@ NS ns\nns A 192.0.2.9\nwww A 192.0.2.1\nin CNAME www.signed.net.\nout CNAME www.plain.net.\n";
+    String zone =
+        "$TTL 5\n@ SOA ns a 1 60 60 600 5\n@ NS ns\nns A 192.0.2.9\nwww A 192.0.2.1\nin CNAME www.signed.net.\nout CNAME www.plain.net.\n";
     Files.writeString(unbound.folder.resolve("zone"), zone);
-    Shell.run("sh", "-ec", "cd $0; dnssec-keygen -a ED25519 -f KSK signed.net; dnssec-signzone -Sz -o signed.net zone; cp K*.key anchor", unbound.folder).ok();
+    Shell.run(
+            "sh",
+            "-ec",
+            "cd $0; dnssec-keygen -a ED25519 -f KSK signed.net; dnssec-signzone -Sz -o signed.net zone; cp K*.key anchor",
+            unbound.folder)
+        .ok();
     String source = "auth-zone:\n  name: %s\n  zonefile: %s\n  for-downstream: no\n";
     unbound.run(
         """
@@ -86,6 +95,8 @@ class ValidatedNamesIT {
                 .formatted(unbound.port, unbound.folder)
             + source.formatted("signed.net.", "zone.signed")
             + source.formatted("plain.net.", "zone"),
-        "unbound", "-d", "-c");
+        "unbound",
+        "-d",
+        "-c");
   }
 }

@@ -1,7 +1,5 @@
 package interisland.node.recovery;
 
-import java.util.SplittableRandom;
-
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,8 @@ class CarriedFilesIT {
       lab.command("lab", "link", "down", "earth", "mars").ok();
       drill.add("earth-1", "cut.earth.");
       // Until the link is found silent, messages are still written for it.
-      eventually(() -> assertThat(lab.command("status", "--island=earth").out()).contains("link-silent"));
+      eventually(
+          () -> assertThat(lab.command("status", "--island=earth").out()).contains("link-silent"));
       String ticket = drill.lookUp("mars-1", "www.far.earth.").path("ticket").asString();
 
       change(lab, "early", 3000);
@@ -66,7 +66,8 @@ class CarriedFilesIT {
             .mapToObj(
                 host ->
                     "{\"zone\": \"earth.\", \"add\": [\"h%d.%s.earth. 60 TXT %x\", \"h%1$d.%2$s.earth. 60 A 10.0.0.1\"]}\n"
-                        .formatted(host, label, new SplittableRandom(host + label.hashCode()).nextLong()))
+                        .formatted(
+                            host, label, new SplittableRandom(host + label.hashCode()).nextLong()))
             .collect(Collectors.joining());
     lab.command("update", Files.writeString(folder.resolve("edits"), lines), "--island=earth").ok();
   }
@@ -104,6 +105,9 @@ class CarriedFilesIT {
   }
 
   private Path zone(String apex) throws IOException {
-    return Files.writeString(folder.resolve(apex + "zone"), "%s 60 SOA ns.test. a.test. 1 600 60 3600 60\n%1$s 60 NS ns.test.\nwww.%1$s 60 A 10.0.0.1\n".formatted(apex));
+    return Files.writeString(
+        folder.resolve(apex + "zone"),
+        "%s 60 SOA ns.test. a.test. 1 600 60 3600 60\n%1$s 60 NS ns.test.\nwww.%1$s 60 A 10.0.0.1\n"
+            .formatted(apex));
   }
 }
