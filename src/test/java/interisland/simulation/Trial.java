@@ -113,6 +113,10 @@ final class Trial {
     if (forGivingUp.nextInt(STORY_ODDS) == 0) {
       stories.add(new GivingUp(new SideZones(this, forGivingUp)));
     }
+    SplittableRandom forCarrying = new SplittableRandom(seed ^ 0x6361727279L);
+    if (forCarrying.nextInt(STORY_ODDS) == 0) {
+      stories.add(new Carrying(new SideZones(this, forCarrying)));
+    }
     SplittableRandom forConfirming = new SplittableRandom(~seed);
     if (forConfirming.nextInt(STORY_ODDS) == 0) {
       stories.add(new Confirming(new SideZones(this, forConfirming)));

@@ -234,7 +234,6 @@ final class Walk {
     return staleAgeMs;
   }
 
-  /** False if the name asked for is itself delegated away. */
   /** Whether a trusted resolver has validated every step of the chain. */
   boolean isAuthentic() {
     boolean all =
@@ -248,6 +247,7 @@ final class Walk {
     return all;
   }
 
+  /** False if the name asked for is itself delegated away. */
   boolean isAuthoritative() {
     return status != Status.REFERRAL || count > 1;
   }
