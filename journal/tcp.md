@@ -49,3 +49,11 @@ An independent check read `dtn.tcp` and `Custody` for ways to lose a message or 
 | A late report of spending [stopped a capped link](daily-caps.md#caps-that-bind). | The higher total stays. |
 
 The first two are tested at the session, and not on a slow or forgetful network.
+
+## TLS, added later
+
+An agent that requires TLS could not be used. `[link_tls]` now offers it as RFC 9174 says, with a certificate at both ends.
+
+The certificate of `[http_tls]` was not reused: it is for hosts, a relay has none, and an agency's authority signs these. Java's own check of a chain refuses the RFC's profile, whose only purpose may be bundle security, so the chain is checked without that step. A node ID is not demanded of a certificate, since no bundle is believed for the connection that it came by.
+
+`TcpclTlsTest` has OpenSSL as the peer. No real agent's TLS has been tried.

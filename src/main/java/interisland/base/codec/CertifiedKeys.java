@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
@@ -20,6 +22,8 @@ import java.util.Base64;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 
 /** Reads certificates and their private keys from PEM text, which may hold both. */
 public final class CertifiedKeys {
@@ -68,6 +72,18 @@ public final class CertifiedKeys {
       throw new InvalidKeyException("the key does not belong to the first certificate");
     }
     return key;
+  }
+
+  /** What shows this chain, with the key in this text, to any peer. */
+  public static KeyManager[] managers(String pem, Certificate[] chain)
+      throws GeneralSecurityException, IOException {
+    // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setKeyEntry("self", read(pem, chain[0]), new char[0], chain);
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, new char[0]);
+    return keys.getKeyManagers();
   }
 
   private static boolean matches(PrivateKey key, PublicKey certified)

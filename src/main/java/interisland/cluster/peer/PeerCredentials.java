@@ -11,7 +11,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
-import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -22,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -144,13 +143,7 @@ public record PeerCredentials(
   public SSLContext context() {
     try {
       Certificate[] chain = certificates(certificate);
-      PrivateKey key = CertifiedKeys.read(privateKey, chain[0]);
-      // The store stays in memory, so PKCS #12's slow password hashing would protect nothing.
-      KeyStore store = KeyStore.getInstance("JKS");
-      store.load(null, null);
-      store.setKeyEntry("self", key, new char[0], chain);
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-      keys.init(store, new char[0]);
+      KeyManager[] keys = CertifiedKeys.managers(privateKey, chain);
 
       KeyStore anchors = KeyStore.getInstance("JKS");
       anchors.load(null, null);
@@ -162,10 +155,7 @@ public record PeerCredentials(
 
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       var issuers = (X509TrustManager) trust.getTrustManagers()[0];
-      context.init(
-          keys.getKeyManagers(),
-          new TrustManager[] {new PeerTrust(issuers, peerNames(chain[0]))},
-          null);
+      context.init(keys, new TrustManager[] {new PeerTrust(issuers, peerNames(chain[0]))}, null);
       return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new Refusal(

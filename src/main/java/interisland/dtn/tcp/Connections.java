@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,9 @@ final class Connections {
   private final long ownNode;
   private final Events events;
   private final SessionBudget budget;
+
+  /** For the sessions that begin from now on. */
+  volatile @Nullable LinkTls tls;
 
   Connections(long ownNode, SessionBudget budget, Events events) {
     this.budget = budget;
@@ -119,7 +123,7 @@ final class Connections {
   private Session session(TcpAddress address, Socket socket, String peer, boolean dialled) {
     HeapBudget.Pool pool = dialled ? budget.neighbours() : budget.strangers();
     return switch (address.protocol()) {
-      case TCPCL -> new TcpclSession(socket, peer, pool, ownNode, dialled);
+      case TCPCL -> new TcpclSession(socket, peer, pool, ownNode, dialled, tls);
       case STCP -> new StcpSession(socket, peer, pool);
     };
   }

@@ -5,11 +5,15 @@ import interisland.dtn.link.wire.Overhead;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,14 +48,17 @@ abstract sealed class Session permits StcpSession, TcpclSession {
 
   private volatile Duration handshake = Duration.ZERO;
 
+  /** What lies over the socket, once the handshake has turned TLS on. */
+  volatile @Nullable SSLSocket secure;
+
   Session(Socket socket, String address, HeapBudget.Pool pool) {
     this.socket = socket;
     this.address = address;
     this.account = pool.open(address, this::close);
   }
 
-  /** Returns once bundles may be sent. */
-  abstract void begin(DataInputStream in) throws IOException;
+  /** Returns once bundles may be sent, and gives the stream to read on from. */
+  abstract DataInputStream begin(DataInputStream in) throws IOException;
 
   /** Reads until the peer ends the session. */
   abstract void read(DataInputStream in, Consumer<byte[]> bundles) throws IOException;
@@ -89,7 +96,7 @@ abstract sealed class Session permits StcpSession, TcpclSession {
       socket.setSoTimeout((int) STANDSTILL.toMillis());
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       long start = System.nanoTime();
-      begin(in);
+      in = begin(in);
       handshake = Duration.ofNanos(System.nanoTime() - start);
       writer.start();
       try {
@@ -145,7 +152,10 @@ abstract sealed class Session permits StcpSession, TcpclSession {
    * that reads may call.
    */
   final void charge(long coming) throws IOException {
-    account.set(COPIES * (arrivingBytes() + coming) + outbox.controlBytes());
+    account.set(
+        COPIES * (arrivingBytes() + coming)
+            + outbox.controlBytes()
+            + (secure == null ? 0 : LinkTls.HEAP_BYTES));
     if (!account.isOpen()) {
       throw new IOException("it holds more memory than it may");
     }
@@ -162,17 +172,21 @@ abstract sealed class Session permits StcpSession, TcpclSession {
     return bytes;
   }
 
+  final OutputStream out() throws IOException {
+    return Objects.requireNonNullElse(secure, socket).getOutputStream();
+  }
+
   private void write() {
     try {
       while (true) {
         Outbox.Message message = outbox.take(keepalivePause());
         if (message != null) {
-          socket.getOutputStream().write(message.bytes());
+          out().write(message.bytes());
           written(message.transfer());
         } else if (outbox.isClosed()) {
           return;
         } else {
-          socket.getOutputStream().write(keepalive());
+          out().write(keepalive());
         }
       }
     } catch (IOException | InterruptedException e) {

@@ -18,8 +18,9 @@ final class StcpSession extends Session {
 
   /** There is no handshake, and a peer need not send anything. */
   @Override
-  void begin(DataInputStream in) throws IOException {
+  DataInputStream begin(DataInputStream in) throws IOException {
     socket.setSoTimeout(0);
+    return in;
   }
 
   @Override

@@ -107,6 +107,19 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
+  /** Takes on {@link TcpLinks#tls}. Any thread may call. */
+  public void secureWith(Optional<LinkTls> tls) {
+    connections.tls = tls.orElse(null);
+    if (tls.filter(LinkTls::required).isPresent()) {
+      loop.execute(
+          () ->
+              peers.values().stream()
+                  .flatMap(peer -> peer.sessions.stream())
+                  .filter(session -> session.secure == null)
+                  .forEach(Session::close));
+    }
+  }
+
   /** Takes on {@link TcpLinks#neighbours}. Any thread may call. */
   public void use(Map<String, List<TcpAddress>> neighbours) {
     loop.execute(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import interisland.base.codec.ByteWriter;
 import interisland.base.heap.HeapBudget;
 import interisland.dtn.link.wire.Overhead;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -18,9 +19,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
-/** TCPCL version 4 (RFC 9174). It offers no TLS, since each bundle is sealed and authenticated. */
+/** TCPCL version 4 (RFC 9174). It offers TLS only if the config has a certificate for that. */
 final class TcpclSession extends Session {
   /** "dtn!". */
   private static final int MAGIC = 0x64746e21;
@@ -35,6 +37,7 @@ final class TcpclSession extends Session {
   private static final int MSG_REJECT = 6;
   private static final int SESS_INIT = 7;
 
+  private static final int CAN_TLS = 1;
   private static final int SEGMENT_END = 1;
   private static final int SEGMENT_START = 2;
   private static final int TERM_REPLY = 1;
@@ -93,6 +96,7 @@ final class TcpclSession extends Session {
 
   private final long ownNode;
   private final boolean dialled;
+  private final @Nullable LinkTls tls;
 
   // The handshake sets these before another thread can see the session.
   private String peerId = "";
@@ -102,16 +106,24 @@ final class TcpclSession extends Session {
 
   private @Nullable Transfer arriving;
 
-  TcpclSession(Socket socket, String address, HeapBudget.Pool pool, long ownNode, boolean dialled) {
+  TcpclSession(
+      Socket socket,
+      String address,
+      HeapBudget.Pool pool,
+      long ownNode,
+      boolean dialled,
+      @Nullable LinkTls tls) {
     super(socket, address, pool);
+    this.tls = tls;
     this.ownNode = ownNode;
     this.dialled = dialled;
   }
 
   /** The end that has dialled speaks first, in both steps. */
   @Override
-  void begin(DataInputStream in) throws IOException {
-    ByteWriter header = new ByteWriter().u32(MAGIC).u8(VERSION).u8(0);
+  DataInputStream begin(DataInputStream plain) throws IOException {
+    DataInputStream in = plain;
+    ByteWriter header = new ByteWriter().u32(MAGIC).u8(VERSION).u8(tls == null ? 0 : CAN_TLS);
     if (dialled) {
       writeNow(header);
     }
@@ -119,21 +131,34 @@ final class TcpclSession extends Session {
       throw new ProtocolException("it does not speak TCPCL");
     }
     int version = in.readUnsignedByte();
-    in.skipNBytes(1); // whether it could do TLS
+    boolean canTls = (in.readUnsignedByte() & CAN_TLS) != 0;
     if (!dialled) {
       writeNow(header);
     }
     if (version != VERSION) {
       throw refusal(TERM_VERSION_MISMATCH, "it speaks version " + version + " of TCPCL, and not 4");
     }
+    SSLSocket over = null;
+    if (tls != null && canTls) {
+      charge(LinkTls.HEAP_BYTES);
+      over = tls.shakeHands(socket, dialled);
+      secure = over;
+      in = new DataInputStream(new BufferedInputStream(over.getInputStream()));
+    } else if (tls != null && tls.required()) {
+      throw refusal(TERM_CONTACT_FAILURE, "it offers no TLS, which [link_tls] requires");
+    }
     if (dialled) {
       writeNow(init());
     }
     readInit(in);
+    if (over != null && !LinkTls.fits(over, peerId)) {
+      throw refusal(TERM_CONTACT_FAILURE, "its certificate is for another node or address");
+    }
     if (!dialled) {
       writeNow(init());
     }
     socket.setSoTimeout((int) (2000 * keepaliveSeconds));
+    return in;
   }
 
   private ByteWriter init() {
@@ -355,6 +380,6 @@ final class TcpclSession extends Session {
 
   /** Only the handshake may, as the writer has yet to start. */
   private void writeNow(ByteWriter message) throws IOException {
-    socket.getOutputStream().write(message.toBytes());
+    out().write(message.toBytes());
   }
 }

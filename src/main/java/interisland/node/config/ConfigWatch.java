@@ -165,8 +165,10 @@ public final class ConfigWatch {
   }
 
   private static Stream<Path> tlsFiles(NodeConfig config) {
-    return config.gateway().flatMap(GatewayConfig::httpTls).stream()
-        .flatMap(tls -> Stream.of(tls.certificate(), tls.key()));
+    return Stream.concat(
+        config.tcp().tls().stream().flatMap(tls -> tls.files().stream()),
+        config.gateway().flatMap(GatewayConfig::httpTls).stream()
+            .flatMap(tls -> Stream.of(tls.certificate(), tls.key())));
   }
 
   /** The change time also moves when a file is replaced, or its mode is put right. */

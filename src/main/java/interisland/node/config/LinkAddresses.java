@@ -2,20 +2,24 @@ package interisland.node.config;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import interisland.dtn.tcp.LinkTls;
 import interisland.dtn.tcp.TcpAddress;
 import interisland.dtn.tcp.TcpAddress.Protocol;
 import interisland.dtn.tcp.TcpLinks;
 import interisland.federation.plan.Channel;
 import interisland.federation.plan.Contact;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A config's neighbours, sorted by what carries their bundles, and its TCP ports for bundles. */
 record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
@@ -65,9 +69,26 @@ record LinkAddresses(Map<String, List<InetSocketAddress>> udp, TcpLinks tcp) {
             "a link with max_bytes_per_day needs UDP, since TCP's own packets cannot be counted");
       }
     }
+    Optional<LinkTls> tls = top.optional("link_tls").map(LinkAddresses::tls);
+    if (tls.filter(LinkTls::required).isPresent()
+        && Stream.concat(listeners.stream(), tcp.values().stream().flatMap(List::stream))
+            .anyMatch(each -> each.protocol() == Protocol.STCP)) {
+      throw top.key("link_tls").fault("cannot be required beside STCP, which has no TLS");
+    }
     return new LinkAddresses(
         Collections.unmodifiableMap(udp),
-        new TcpLinks(List.copyOf(listeners), Collections.unmodifiableMap(tcp)));
+        new TcpLinks(List.copyOf(listeners), Collections.unmodifiableMap(tcp), tls));
+  }
+
+  private static LinkTls tls(Section.Value table) {
+    return table.table(
+        keys -> {
+          Path certificate = keys.key("certificate").path();
+          Path key = keys.key("key").path();
+          Path trusted = keys.key("trusted").path();
+          boolean required = keys.flag("required", false);
+          return table.checked(() -> LinkTls.read(certificate, key, trusted, required));
+        });
   }
 
   /** The addresses of each link to a party, by {@link Channel#key}. */

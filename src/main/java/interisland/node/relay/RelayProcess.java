@@ -78,6 +78,7 @@ public final class RelayProcess {
                 () -> Relay.informed(directory, store, () -> diskNearlyFull, node), loop)
             .join();
     wire.start(loop, relay.link()::receive);
+    tcp.secureWith(config.tcp().tls());
     tcp.start(config.tcp().listeners(), relay.link()::receive);
     tcp.use(config.tcp().neighbours());
     RelayReport report = new RelayReport(config.party().name(), relay, directory, node);
@@ -100,6 +101,7 @@ public final class RelayProcess {
                     loop,
                     () -> {
                       wire.use(next.neighbours());
+                      tcp.secureWith(next.tcp().tls());
                       tcp.use(next.tcp().neighbours());
                       wire.capSpare(next.spareShare());
                       directory.take(next.federation(), next.partyKeys());

@@ -243,7 +243,8 @@ class TcpConvergenceLayerTest {
   @Test
   void acknowledgementsThatAreNeverReadAreCharged() {
     var session =
-        new TcpclSession(new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, false);
+        new TcpclSession(
+            new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, false, null);
     byte[] segments =
         HexFormat.of().parseHex(segment(2, 0, "", "01") + segment(0, 0, "", "01").repeat(30_000));
     assertThatThrownBy(
@@ -320,7 +321,8 @@ class TcpConvergenceLayerTest {
   @Test
   void aPeerThatIsBusySendingIsNotAtAStandstill() {
     var session =
-        new TcpclSession(new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, true);
+        new TcpclSession(
+            new Socket(), "", new HeapBudget(1 << 30).keylessPool(1 << 20), 4, true, null);
     session.outbox.offer(1, _ -> List.of());
     eventually(() -> assertThat(session.outbox.standstill()).isGreaterThan(Duration.ofMillis(100)));
 

@@ -131,6 +131,10 @@ final class TcpRig implements AutoCloseable {
     return new End(sockets.getLast());
   }
 
+  int port() {
+    return ours.getPort();
+  }
+
   End dial() throws IOException {
     sockets.add(new Socket(HOST, ours.getPort()));
     return new End(sockets.getLast());

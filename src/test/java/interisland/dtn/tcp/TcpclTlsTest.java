@@ -1,0 +1,129 @@
+package interisland.dtn.tcp;
+
+import static interisland.tools.lab.RunningLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
+import interisland.dtn.tcp.TcpAddress.Protocol;
+import interisland.tools.lab.FreePorts;
+import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The peer's TLS is OpenSSL's, and its certificates have the profile of RFC 9174. */
+class TcpclTlsTest {
+  /** Takes or makes one connection, sends a bundle, and prints how the session began. */
+  private static final String PEER =
+      """
+      import socket, ssl, sys
+      folder, name, role, port, init, segment = sys.argv[1:]
+      serves = role == "listens"
+      tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if serves else ssl.PROTOCOL_TLS_CLIENT)
+      tls.check_hostname, tls.verify_mode = False, ssl.CERT_REQUIRED
+      tls.load_verify_locations(folder + "/root.pem")
+      if name != "none":
+          tls.load_cert_chain(f"{folder}/{name}.pem", f"{folder}/{name}.key")
+      address = ("127.0.0.1", int(port))
+      plain = socket.create_server(address).accept()[0] if serves else socket.create_connection(address)
+      plain.sendall(b"dtn!\\4\\1")
+      assert plain.recv(6, socket.MSG_WAITALL) == b"dtn!\\4\\1"
+      try:
+          secure = tls.wrap_socket(plain, server_side=serves)
+          secure.sendall(bytes.fromhex(init + segment))
+          heard = secure.makefile("rb").read(33)
+          print("acknowledged" if heard[32:] == b"\\2" else "refused")
+      except OSError:
+          print("refused")
+      """;
+
+  @TempDir static Path folder;
+
+  private final TcpRig rig = new TcpRig(Protocol.TCPCL);
+
+  TcpclTlsTest() throws IOException {}
+
+  @BeforeAll
+  static void makeCertificates() {
+    List.of("openssl", "python3").forEach(Shell::require);
+    Shell.run(
+            "sh",
+            "-ec",
+            """
+            cd "$0"
+            make() { n=$1; shift; openssl req -x509 -newkey ed25519 -nodes -keyout $n.key -out $n.pem -subj /CN=$n "$@"; }
+            signed() { make "$@" -CA root.pem -CAkey root.key -addext basicConstraints=CA:false; }
+            node='subjectAltName=otherName:1.3.6.1.5.5.7.8.11;IA5STRING:ipn'
+            make root
+            make stranger
+            signed ours
+            signed peer -addext $node:2.0 -addext extendedKeyUsage=1.3.6.1.5.5.7.3.35
+            signed other -addext $node:3.0
+            signed elsewhere -addext subjectAltName=IP:192.0.2.1
+            """,
+            folder)
+        .ok();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dials, peer, acknowledged",
+    "listens, peer, acknowledged",
+    "dials, other, refused",
+    "dials, stranger, refused",
+    "dials, none, refused",
+    "listens, stranger, refused",
+    "listens, elsewhere, refused"
+  })
+  void onlyATrustedCertificateOfThatPeerIsTaken(String role, String name, String outcome) {
+    secure(false);
+    int port = role.equals("dials") ? rig.port() : FreePorts.next();
+    if (role.equals("listens")) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+      rig.layer.use(Map.of(TcpRig.PEER, List.of(new TcpAddress(Protocol.TCPCL, address))));
+    }
+    String segment = "0103" + "00".repeat(12) + "000000000000000107";
+
+    assertThat(
+            Shell.run("python3", "-c", PEER, folder, name, role, port, TcpRig.IONS_INIT, segment)
+                .ok())
+        .isEqualToIgnoringNewLines(outcome);
+  }
+
+  @Test
+  void aPeerWithoutTlsIsServedUntilThatIsRequired() throws IOException {
+    secure(false);
+    TcpRig.End peer = rig.beDialled().hear("64746e210401").say(TcpRig.HEADER);
+    peer.hear(TcpRig.OUR_INIT).say(TcpRig.IONS_INIT);
+    rig.await(Carrier.CONNECTED);
+
+    secure(true);
+    eventually(() -> assertThat(peer.staysOpen()).isFalse());
+    rig.dial().say(TcpRig.HEADER).hear("64746e210401" + "050004").isClosed();
+  }
+
+  private void secure(boolean required) {
+    rig.layer.secureWith(
+        Optional.of(
+            LinkTls.read(
+                folder.resolve("ours.pem"),
+                folder.resolve("ours.key"),
+                folder.resolve("root.pem"),
+                required)));
+  }
+}
