@@ -25,6 +25,10 @@ An island's own fragments vanish from a file once they are acknowledged from end
 
 Each part has a tag of the two islands' keys, over the file's number and its own. So no part can be left out of a file whose receipt is given.
 
+## In the simulation
+
+With files drawn in every run, 5 of 32 seeds failed at first. The checks of age and of repeated requests read only what crosses a link, so they took a carried heartbeat or reply for an invention. They now read the files too. An answer's age counts on the plan's light time, so a file is taken never to beat it.
+
 ## Cost
 
 An export waits 1.5 s for the writers to fall silent, and up to 20 s under a steady stream of changes. What it has had written stays in custody, and crosses the link too if that returns before a receipt.

@@ -18,13 +18,15 @@ import java.util.Optional;
  * in part or never, and from an earlier life of either end. Every other promise must still hold.
  */
 final class Carrying implements Story {
-  private record File(Site reader, byte[] bytes) {}
+  private record File(Site reader, byte[] bytes, long arrival) {}
 
   private final SideZones zones;
+  private final Requests requests;
   private final List<Site> ends;
   private final List<File> files = new ArrayList<>();
 
-  Carrying(SideZones zones) {
+  Carrying(SideZones zones, Requests requests) {
+    this.requests = requests;
     this.zones = zones;
     List<Site> sites = new ArrayList<>(zones.world.sites());
     Site first = sites.remove(zones.random.nextInt(sites.size()));
@@ -51,7 +53,12 @@ final class Carrying implements Story {
     try {
       var _ = courier(desk).requireIsland(reader.name());
       courier(desk).load(reader.name()).writeTo(bytes, zones.random.nextLong());
-      files.add(new File(reader, bytes.toByteArray()));
+      String writer = desk.site.name();
+      files.add(new File(reader, bytes.toByteArray(), zones.world.space.dispatchFile(writer)));
+      var parts = new PacketFile.Reader(new ByteArrayInputStream(bytes.toByteArray()));
+      for (var part = parts.next(null); part.note() == null; part = parts.next(null)) {
+        part.packets().forEach(packet -> requests.readPacket(writer, packet));
+      }
     } catch (Refusal _) {
       // The island does not know the reader just now.
     } catch (IOException e) {
@@ -61,8 +68,9 @@ final class Carrying implements Story {
 
   @Override
   public void use() {
-    if (!files.isEmpty()) {
-      File file = zones.random.nextBoolean() ? files.getLast() : zones.pick(files);
+    List<File> come = files.stream().filter(file -> file.arrival <= zones.world.now()).toList();
+    if (!come.isEmpty()) {
+      File file = zones.random.nextBoolean() ? come.getLast() : zones.pick(come);
       try {
         var parts = new PacketFile.Reader(new ByteArrayInputStream(file.bytes));
         zones.desk(file.reader).ifPresent(desk -> takePart(desk, parts));

@@ -140,9 +140,21 @@ public final class Space {
     return lastArrival.getOrDefault(party, World.START);
   }
 
-  /** The mission time at which a datagram last left a party on a link that was up. */
+  /** The mission time at which a file, or a datagram on a link that was up, last left a party. */
   long lastDeparture(String party) {
     return lastDeparture.getOrDefault(party, World.START);
+  }
+
+  /** Notes that a file leaves a party. Returns a time of arrival that beats no path's light. */
+  long dispatchFile(String party) {
+    lastDeparture.put(party, world.now());
+    return world.now()
+        + directions.values().stream()
+            .flatMap(each -> each.contacts.stream())
+            .map(NoisyContact::contact)
+            .mapToLong(each -> 2 * Math.max(each.delayMs(), each.endDelayMs()))
+            .max()
+            .orElse(0);
   }
 
   void attach(String party, Station station) {

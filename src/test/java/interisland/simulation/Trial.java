@@ -115,7 +115,7 @@ final class Trial {
     }
     SplittableRandom forCarrying = new SplittableRandom(seed ^ 0x6361727279L);
     if (forCarrying.nextInt(STORY_ODDS) == 0) {
-      stories.add(new Carrying(new SideZones(this, forCarrying)));
+      stories.add(new Carrying(new SideZones(this, forCarrying), requests));
     }
     SplittableRandom forConfirming = new SplittableRandom(~seed);
     if (forConfirming.nextInt(STORY_ODDS) == 0) {
