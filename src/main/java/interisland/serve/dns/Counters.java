@@ -31,7 +31,7 @@ public final class Counters {
     EXCHANGE,
     /**
      * Dropped unread, as it had waited too long in an overloaded worker's socket, or turned away by
-     * {@link CostlyLookups}.
+     * {@link CostlyLookups} or {@link WaitingMisses}.
      */
     SHED,
     IGNORED,

@@ -20,6 +20,9 @@ final class WaitingMisses {
   /** The most misses that ever wait, which bounds the memory. */
   private static final int MOST = 16_384;
 
+  /** So many refusals in a stretch are sent by UDP. Each costs about a fifth of a ticket. */
+  static final int TOLD = 500;
+
   /** Addresses share these by hash. Few share one with a flood, and they are refused with it. */
   private static final int SLOTS = 1 << 14;
 
@@ -29,6 +32,7 @@ final class WaitingMisses {
   private final long salt;
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger endedNow = new AtomicInteger();
+  private final AtomicInteger refusedNow = new AtomicInteger();
   private final AtomicLong stretch = new AtomicLong();
   private volatile int endedBefore;
 
@@ -47,6 +51,14 @@ final class WaitingMisses {
     int room = Math.max(BURST, endedBefore);
     int own = byAddress.get(slot(client));
     return own < BURST && all < MOST && (all < room || own < room / Math.max(1, addresses.get()));
+  }
+
+  /**
+   * Counts a datagram for which there was no room, and says whether to tell its host. Telling them
+   * all would take the processor from the tickets.
+   */
+  boolean isWorthRefusing() {
+    return refusedNow.get() < TOLD && refusedNow.incrementAndGet() <= TOLD;
   }
 
   void began(Host client) {
@@ -75,6 +87,7 @@ final class WaitingMisses {
     // Another thread may have read its clock a moment later, and got here first.
     if (now != last && now != last - 1 && stretch.compareAndSet(last, now)) {
       int ended = endedNow.getAndSet(0);
+      refusedNow.set(0);
       endedBefore = now == last + 1 ? ended : 0;
     }
   }

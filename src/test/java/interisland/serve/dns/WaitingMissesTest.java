@@ -27,6 +27,17 @@ class WaitingMissesTest {
     return taken;
   }
 
+  @Test
+  void onlyTheFirstRefusalsOfEachStretchAreTold() {
+    for (int stretch = 0; stretch < 3; stretch++) {
+      int told = 0;
+      for (int i = 0; i < 2 * WaitingMisses.BURST; i++) {
+        told += !offer(1, stretch * WaitingMisses.WAIT_NANOS) && waiting.isWorthRefusing() ? 1 : 0;
+      }
+      assertThat(told).isEqualTo(WaitingMisses.TOLD);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"25, 64", "80, 64", "25, 100000"})
   void atTwiceTheCapacityNoneWaitsLongAndNoneOfItIsLost(int servedEachMs, int addresses) {

@@ -1,8 +1,6 @@
 """Input: A gateway on one core gets new misses from 64 addresses: 3 s at 60% of its measured capacity, 10 s at twice that capacity, and 10 s at 60% again.
-Gap: It refuses about half, but only after its queue holds over a second of work. So next to none of the rest has its ticket on time. Updates over UDP
-do the same, with a queue of 2.4 s. Lookups of held names stay on time, and it recovers in about 2 s.
+Gap: Its refusals take the core from its tickets, so few of those are on time.
 Right: In the last 8 s of the overload, tickets given within 250 ms are at least half of the capacity.
-Cause: Not profiled. By the manual, the queues are bounded by a count (16,384 misses, 32 MiB of signed requests), and not by how long they take to drain.
 Run from the root of a checkout. Exits 1 while the gap is there."""
 
 from rig import *
@@ -86,12 +84,15 @@ os.sched_setaffinity(0, cores - {min(cores)})
 assert wait(lambda: serial(MARS, "earth.") == 1)
 earth.kill()
 offer(b"w", [2000] * 3 + [6000] * 12)
-open("names", "w").write("".join(f"c{i}.earth A\n" for i in range(300_000)))
-capacity = int(
-    re.search(r"per second:\s+(\d+)", sh(f"dnsperf -s {MARS} -d names -n 1 -q 1000 -b 4096 -l 5"))[
-        1
-    ]
-)
+# From two addresses, since past 32,000 a second one is refused, and its refusals would count.
+clients = {}
+for host in 1, 2:
+    open(f"names{host}", "w").write("".join(f"c{host}-{i}.earth A\n" for i in range(150_000)))
+for host in 1, 2:
+    options = f"-a 127.9.1.{host} -d names{host} -n 1 -q 500 -b 4096 -l 5"
+    clients[f"dnsperf{host}.txt"] = bg(f"dnsperf -s {MARS} {options}", f"dnsperf{host}.txt")
+assert not any(client.wait() for client in clients.values())
+capacity = sum(int(re.search(r"per second:\s+(\d+)", open(log).read())[1]) for log in clients)
 time.sleep(3)
 rates = [capacity * 6 // 10] * 3 + [2 * capacity] * 10 + [capacity * 6 // 10] * 10
 good, longest = offer(b"m", rates)
