@@ -106,6 +106,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [overload-of-misses](overload-of-misses.md) | bounding the misses that wait by their wait |
 | [cost-of-a-miss](cost-of-a-miss.md) | what a miss costs each node, and why most of it is by the round |
 | [folds-first](folds-first.md) | why folds go before a drain, and what happened when they did not |
+| [cheaper-misses](cheaper-misses.md) | why a miss is mostly rounds and waiting for memory, and why an overload is met with silence |
 | [inboxes-after-a-restore](inboxes-after-a-restore.md) | one refusal, and an epoch for readers that share an inbox |
 | [inbox-epochs](inbox-epochs.md) | an epoch for each leader, so that no rollback skips a reader's answers |
 | [answers-dropped-for-room](answers-dropped-for-room.md) | why age alone no longer deletes an answer |

@@ -1,0 +1,69 @@
+# Misses that wait less for memory
+
+## The problem
+
+Removing misses raised the worst day's rate by over a third, and they made about half of a gateway's garbage. A miss cost each survivor about 45 µs at 4,800 a second, against a target of 20.
+**The target is missed.** About half of the cost is paid by the round or in the kernel, and these changes leave that alone.
+
+All figures here are from a guest at a load of 30 to 300, unless they say otherwise. Only large steps count.
+
+## Where it went
+
+One survivor, with the link shut, in µs for each miss of the island. It was profiled 32 s into the load.
+
+| part | µs | paid by |
+|---|---|---|
+| two synced writes | 5.9 | the round |
+| TLS and its sockets, in and out, with the wakings | 8 | the round |
+| the state loop's polls, Raft, and trying the dead peer | 7 | the second |
+| the fold | 8.8 | the miss |
+| judging, of which the expected time is three fifths | 4.5 | the miss |
+| replying, of which the kernel is 3.4 | 4.6 | the miss |
+| the lookup worker | 2 | the miss |
+| the compilers | 11 | the first minute |
+
+We expected objects and futures to matter most. They were under a tenth. The fold and the judging are some thirty reads of memory that each wait for the last, in filters, counts and the cache of requests.
+
+## What each change gained
+
+These are each change's own part of a profile of a drain, in % of a core, from one run before and one after.
+
+| change | before | after |
+|---|---|---|
+| One `sendmmsg` for a batch's replies | 2.7 | 1.7 |
+| One future for a miss and not five, with its text written into a kept array: replying | 1.1 | 0.8 |
+| The cache of requests has two buckets of eight for a name, and grows before it forgets: finding a request when judging | 1.4 | 0.9 |
+| Counts in one array, tables that were never used passed over, and 64 tickets' reads made together | see below | |
+
+The last were timed together with the cache, by `TicketBenchmark` with 400,000 misses of 200,000 names from 20,000 hosts. Old and new ran side by side, twice. Each figure is a fifth of a run, without the first.
+
+| issuing and folding, µs of the loop | |
+|---|---|
+| before | 16.0, 16.9, 19.3, 14.4; 13.6, 12.8, 14.7, 15.7 |
+| after | 15.2, 12.0, 10.8, 11.2; 11.3, 11.3, 9.6, 9.4 |
+
+## What failed, or was not built
+
+| idea | result |
+|---|---|
+| Direct writes for the journal | Two synced writes took 440 µs of CPU either way. A thread that wakes and writes with no sync takes 130, so the cost is in sleeping four times. |
+| One synced write a round | Not built. The second is what [shows an older journal](bugs/older_tickets_folder_after_power_cut_goes_unseen.md). Writing records in turn to two folders would still miss the newest. |
+| Flat arrays from the socket to the fold | Not built, once the profile had put objects at about 3 µs. Taking turns and joining repeats need a miss to outlive its batch. |
+| Taking the first free slot in the cache of requests | It lost 2% of 200,000 names while it grew. The emptier bucket loses fewer. |
+
+The round is what is left. It comes 75 times a second because a client retries after 20 ms, so 20 µs needs about 20,000 misses a second, or a journal that rides on the fence's datagrams.
+
+## Refusals
+
+A refusal costs 5.5 µs, mostly to send it, and lookup workers run ahead of tickets. [Earlier work](overload-of-misses.md) turned down silence, since every refused host would wait for a timeout. Now the first 5,000 a second are told, and the rest dropped. A small overload is as polite as before.
+
+`overload_makes_every_ticket_late` was made to offer 108,000 a second to one core. Tickets on time rose from 9,000 a second to 24,000, in one run each. An earlier run without the change had 17,000.
+At twice its own measure of the capacity it passed four runs of four, with one, two or eight addresses for that measure. It got 1.2 to 1.5 times a capacity of 21,000 to 26,000, so that was measured too low. The build without the change passed once and failed once, when a flood's refusals had been counted as capacity.
+
+## Two things that were only measured
+
+**Search lists.** A fetched name now looks in the table of recent failures once for each label past its second. In a loop of 256 queries that took 0.07 to 0.12 µs, and up to 0.56 with the caches emptied and five labels. Version 0.6 pays nothing, and a whole lookup takes about 7.
+A smaller filter in front would fill up at a busy gateway, so it stays. Names of whole zones pay only at a wildcard.
+
+**The bytes of an answer.** `answering_tickets_writes_more_as_they_grow` still fails: 480 bytes each for 50,000 tickets, and 670 to 715 for 500,000. The small run is too short to flush a table, which is 66 of the difference.
+Index runs are about 40, and larger effects, logs and checkpoints the rest. The one row for each held name is in most of these. Keeping it in the zone's table would remove it.
