@@ -25,6 +25,8 @@ Less patience would move the address at ordinary pauses of the collector.
 | A DNS query | bash cannot read a reply's code, and an overloaded port sheds queries, so the address would flee from load. |
 | **One byte each way by UDP, answered after a round of the fence** | Chosen (`WatchPort`). bash asks by itself, TLS plays no part, and a cut looks like a freeze. |
 
+With three addresses, keepalived and its scripts took 2.6% of a core, and an idle gateway that had run for a minute took 2% more.
+
 ## Two checks
 
 A check with 70 ms of patience can fail on every gateway at once, as when one of the two that run pauses. If that put keepalived into its fault state, nobody would hold the address for 2 s.

@@ -9,6 +9,7 @@ They are in `checks/mended/gateways`. Each puts 300 lookups, 10 misses and 7 upd
 | the log's collector stops reading, and the leader restarts | no update until it read again | a gap of 0.2 s |
 | all disks hang | `status` said "healthy", and no miss got a reply | `disk-slow`, and after 3 s new misses are refused |
 | one follower's syncs take 100 ms | its HTTP lookups were all late, with no alarm | `disk-slow`, and it fails `/healthz` |
+| the leader runs for 9 ms in each 100 | it kept the lead and passed `/healthz` | `short-of-cpu` after 23 s; it hands over and fails `/healthz` |
 | 5% loss at one follower | no alarm | `peer-lossy`, and it fails `/healthz` |
 
 ## A majority that needs a slow disk
