@@ -74,6 +74,26 @@ class HubAnswersTest {
     assertThat(look("rover", "typo.med.earth.").status()).isEqualTo(Status.NXDOMAIN);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"www.med.earth.", "www.library.earth."})
+  void aHubWhoseClockIsSetBackMakesNothingYounger(String name) {
+    start(true, true);
+    fetch("rover", name);
+    List<Machine> fast =
+        world.machines().filter(each -> !each.site.name().equals("rover")).toList();
+    fast.forEach(each -> each.clockErrorMs = World.HOUR);
+    world.run(5 * MINUTE);
+    world.space.cutOff("earth", true);
+    world.skip(World.HOUR);
+    world.run(SECOND);
+
+    fast.forEach(each -> each.clockErrorMs = 0);
+    world.run(5 * MINUTE);
+
+    assertThat(source("rover")).isEqualTo("hub");
+    assertThat(look("rover", name).zones().getFirst().ageMs()).isGreaterThan(World.HOUR);
+  }
+
   @Test
   void aNameCrossesTheLongLinkOnceAndStaysCurrent() {
     start(true, true);

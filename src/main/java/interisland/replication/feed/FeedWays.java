@@ -64,6 +64,12 @@ record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
   }
 
   @Override
+  public long heartbeatAgeMs(String origin) {
+    Feed feed = feed(origin);
+    return feed == null ? Long.MAX_VALUE : feed.heartbeat.madeAfter().ageMs(context.replica());
+  }
+
+  @Override
   public boolean isCovered(String origin) {
     FeedTopology topology = registry.get().topology();
     return context.suffixes().local().all().map(topology::owner).anyMatch(origin::equals);

@@ -2,6 +2,7 @@ package interisland.replication.partial;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.partial.ask.Asking;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.ask.Misses;
@@ -10,6 +11,7 @@ import interisland.replication.partial.serve.OwnRequests;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
+import interisland.zone.ZoneInfo;
 import interisland.zone.lookup.Answer;
 import java.util.function.Supplier;
 import org.xbill.DNS.Type;
@@ -22,6 +24,14 @@ record HubRequests(
   public String sourceOf(String origin) {
     Origin asked = asking.get().find(origin);
     return asked == null ? origin : asked.source.peer();
+  }
+
+  @Override
+  public long replyAgeMs(String origin) {
+    Origin asked = asking.get().find(origin);
+    Moment confirmed = asked == null ? null : asked.source.confirmed();
+    long stated = replica.zones().snapshot().confirmedAt(ZoneInfo.replySource(origin));
+    return confirmed == null ? Math.abs(replica.time() - stated) : confirmed.ageMs(replica);
   }
 
   @Override

@@ -3,7 +3,7 @@ package interisland.replication.feed.model;
 import interisland.replication.feed.wire.Lineage;
 import interisland.zone.Zone;
 
-/** What the feeds know of the way to each origin. Only {@link #lineage} needs a command. */
+/** What the feeds know of the way to each origin. Ages and lineages need a command. */
 public interface Ways {
   /** For an island that has no feeds, and so no hubs. */
   Ways DIRECT = new Ways() {};
@@ -38,6 +38,11 @@ public interface Ways {
   /** The epoch of the origin's zone list, or -1 if none has come. */
   default long epoch(String origin) {
     return -1;
+  }
+
+  /** How long ago the origin's last heartbeat was made, even if the clocks were set back since. */
+  default long heartbeatAgeMs(String origin) {
+    return Long.MAX_VALUE;
   }
 
   /** Whether a local zone takes the place of any of the origin's names here. */

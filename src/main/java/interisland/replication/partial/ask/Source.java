@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
 import interisland.dtn.stream.Transport;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.PartialTable;
 import java.util.Objects;
@@ -45,6 +46,9 @@ public final class Source {
 
     /** How many hubs in a row were left soon after they were joined. */
     int failures;
+
+    /** When the origin last confirmed the partial replicas, if it has since 0.7. */
+    @Nullable Moment confirmed;
   }
 
   final State state;
@@ -65,6 +69,15 @@ public final class Source {
 
   public boolean isHub() {
     return state.hub != null;
+  }
+
+  public @Nullable Moment confirmed() {
+    return state.confirmed;
+  }
+
+  void noteConfirmed(Moment moment) {
+    state.confirmed = moment;
+    save();
   }
 
   /** Sends requests or a receipt in the present term. */

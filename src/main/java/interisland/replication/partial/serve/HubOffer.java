@@ -112,7 +112,7 @@ final class HubOffer implements Offer, NameResolver {
   public long confirmedAt(Zone zone, boolean last) {
     return isHeldBack(zone) || (!last && zone.info().confirmedAt() < 0)
         ? ZoneInfo.WITH_ORIGIN
-        : Math.max(0, replica.time() - zones().ageMs(zone, replica.time()));
+        : Math.max(0, replica.time() - ageMs(zone));
   }
 
   @Override
@@ -123,16 +123,26 @@ final class HubOffer implements Offer, NameResolver {
   /** One age stands for all zones, so that a heartbeat costs an idle one nothing. */
   @Override
   public Reply.Relay relay() {
-    Zones zones = zones();
-    long now = replica.time();
-    long heardAt =
-        Math.max(zones.confirmedAt(origin), zones.confirmedAt(ZoneInfo.replySource(origin)));
     long ageMs =
         following()
             .filter(zone -> !isHeldBack(zone))
-            .mapToLong(zone -> zones.ageMs(zone, now))
-            .reduce(Math.abs(now - heardAt), Math::max);
-    return new Reply.Relay(ageMs, zones.confirmedAt(ZoneInfo.aheadSource(origin)));
+            .mapToLong(this::ageMs)
+            .reduce(silenceMs(), Math::max);
+    return new Reply.Relay(ageMs, zones().confirmedAt(ZoneInfo.aheadSource(origin)));
+  }
+
+  /** Setting this island's clocks back must not make a zone younger at its subscribers. */
+  private long ageMs(Zone zone) {
+    long time = zone.info().confirmedAt();
+    long leastMs =
+        time == ZoneInfo.WITH_REPLIES
+            ? upstream.replyAgeMs(origin)
+            : time == ZoneInfo.WITH_ORIGIN ? ways.heartbeatAgeMs(origin) : silenceMs();
+    return Math.max(zones().ageMs(zone, replica.time()), Math.min(leastMs, replica.time()));
+  }
+
+  private long silenceMs() {
+    return Math.min(ways.heartbeatAgeMs(origin), upstream.replyAgeMs(origin));
   }
 
   /** The zones whose age the subscriber takes from the replies. */

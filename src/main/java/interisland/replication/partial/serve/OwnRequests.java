@@ -9,6 +9,9 @@ public interface OwnRequests {
   /** The island that is asked for the origin's names. */
   String sourceOf(String origin);
 
+  /** How long ago replies last confirmed the origin's replicas, even if clocks were set back. */
+  long replyAgeMs(String origin);
+
   /**
    * Makes a name outstanding, and returns false if there is no room for another.
    *
