@@ -113,7 +113,7 @@ public record Restoration(
     Path checkpoint = Salvage.of(disk, salvager::machine, salvager);
     IslandState state = salvager.state();
     Map<Name, Integer> serials = new TreeMap<>();
-    RestoredZones.whole(state)
+    RestoredZones.inAnyOrder(state)
         .forEach(zone -> serials.put(zone.apex(), RestoredZones.serial(zone)));
     return new Salvaged(
         checkpoint,

@@ -15,6 +15,7 @@ import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a restored island's own zones their serials in the new epoch. */
 final class RestoredZones {
@@ -33,7 +35,7 @@ final class RestoredZones {
   /** Refuses an operator's serial for a zone that the island does not have. */
   static void check(IslandState state, Map<Name, Integer> chosen) {
     Set<Name> unknown = new TreeSet<>(chosen.keySet());
-    whole(state).forEach(zone -> unknown.remove(zone.apex()));
+    inAnyOrder(state).forEach(zone -> unknown.remove(zone.apex()));
     if (!unknown.isEmpty()) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
@@ -47,28 +49,29 @@ final class RestoredZones {
     IslandState state = made.state();
     Leaps leaps = new Leaps(state, made.ledger());
     OwnSerials serials = new OwnSerials(state, made.ledger());
-    whole(state).stream()
+    inAnyOrder(state)
         .filter(zone -> SerialGuard.isNumberedBy(state.island(), zone))
         .forEach(new LastUpdates(state.store())::reassess);
     Map<Name, Integer> ceilings = new HashMap<>();
     if (replaced.damaged()) {
       ceilings.putAll(leaps.ceilings());
-      ceilings
-          .keySet()
-          .retainAll(whole(state).stream().map(Zone::apex).collect(Collectors.toSet()));
+      ceilings.keySet().retainAll(inAnyOrder(state).map(Zone::apex).collect(Collectors.toSet()));
     }
     long now =
         leaps.restore(
             replaced.damaged() ? replaced.widen(leap, leaps.leastLeap(ceilings.keySet())) : leap);
+    List<Zone> sorted = whole(state);
     List<Zone> byCeiling =
-        whole(state).stream()
+        sorted.stream()
             .filter(zone -> (leap == 0 || replaced.damaged()) && !chosen.containsKey(zone.apex()))
             .filter(zone -> !made.suffixes().isOutdated(zone.apex()))
             .toList();
     Map<Name, Integer> stated = new HashMap<>(chosen);
     stated.putAll(replaced.pass(byCeiling, leaps, ceilings));
+    Zones passed = state.zones().snapshot();
     List<Renewed> renewed =
-        whole(state).stream()
+        sorted.stream()
+            .map(zone -> requireNonNull(passed.get(zone.apex())))
             .map(
                 zone -> {
                   Integer given = stated.get(zone.apex());
@@ -122,10 +125,12 @@ final class RestoredZones {
 
   /** The island's own whole zones, in order. */
   static List<Zone> whole(IslandState state) {
+    return inAnyOrder(state).sorted(Comparator.comparing(Zone::apex)).toList();
+  }
+
+  static Stream<Zone> inAnyOrder(IslandState state) {
     return state.zones().snapshot().all().stream()
-        .filter(zone -> zone.whole() && zone.info().origin().equals(state.island()))
-        .sorted(Comparator.comparing(Zone::apex))
-        .toList();
+        .filter(zone -> zone.whole() && zone.info().origin().equals(state.island()));
   }
 
   static int serial(Zone zone) {
