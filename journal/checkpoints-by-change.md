@@ -78,3 +78,9 @@ An island may never be that calm, so it waits at most 50 µs for each name, whic
 
 `ZoneRangesTest` loads every save and compares it, while saves fail, go uncounted or run beside edits, revisions are dropped and files are damaged. `LargeZoneOf06IT` opens a base and a delta that 0.6 wrote.
 Half of the simulation's federations treat zones of 1 or of 10 names as large, so its crashes, refills, restores and salvages meet these files. Those zones have one range each.
+
+On real processes, a lone gateway and an island of three each took over 2 million edits to 500,000 names. Between them they were killed 23 times: 17 with a byte of a zone's file flipped, and 4 with the disk emptied and a second kill soon after the start. Every gateway's export then equalled the model.
+
+## On whole gateways
+
+`bench/come-back --seed 61 --misses 0` wrote 171 bytes for an edit with a third, and 153 to 195 with a quarter, against 229 in one run before. Every answer was right. The machine was too crowded for its times to mean anything.

@@ -56,3 +56,21 @@ The changes shift the simulation's random draws and timers. Two other tests fail
   Every entry now ends the doze briefly, and all 22 pass.
 - A join cost a site 71 bytes more among 60 sites than among 12. The old code did that on one seed of five. Headquarters [gathers acknowledgements](fleet-at-size.md#what-the-first-run-showed) for up to 0.5 s,
   and a site repeated its own after 0.1 s past the round trip. It now allows for the gathering.
+
+## A gateway with no neighbour, against Knot
+
+In its second and third minute such a gateway wrote nothing, since it reports its clock only every five. It woke 32 times a second, against Knot's 3.7. In another run, on busy cores, these woke it:
+
+| thread | a second |
+|---|---|
+| the two compilers, as each tick's code passes 200 runs | 12.2 |
+| `state` | 6.6 |
+| `raft` | 5.0 |
+| the main thread | 3.6 |
+| `link` | 3.3 |
+| `tickets` and `fence` | 3.1 |
+| the rest | 3.9 |
+
+One thread for the ticks of all idle loops would save about ten, and still miss five times Knot's. Slower ticks would serve only a gateway that has neither neighbours nor clients. Neither was built.
+
+The branch's stamps no longer fit as they are. They leave a spent stamp's file in place, and [the log's twin](log-twin.md) now counts as current while the file that it names exists.
