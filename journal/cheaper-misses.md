@@ -67,3 +67,16 @@ A smaller filter in front would fill up at a busy gateway, so it stays. Names of
 
 **The bytes of an answer.** `answering_tickets_writes_more_as_they_grow` still fails: 480 bytes each for 50,000 tickets, and 670 to 715 for 500,000. The small run is too short to flush a table, which is 66 of the difference.
 Index runs are about 40, and larger effects, logs and checkpoints the rest. The one row for each held name is in most of these. Keeping it in the zone's table would remove it.
+
+## The next largest
+
+A survivor in a drain of 63,000 edits a second, with 4,800 misses, took 76% of a core after these changes and those to the compiler's flags. It had taken 104, at a like load of the guest.
+
+| % of a core | |
+|---|---|
+| applying the drain, which is [flat](cost-of-an-edit.md#the-state-loop) | 12 |
+| the journals' rounds, apart from their misses | 8 |
+| the link's thread, which wakes for each packet in code that is never optimised | 7.5 |
+| judging and replying | 6.5 |
+| folds and requests | 5 |
+| checkpoints | 5 |
