@@ -79,7 +79,7 @@ An island may never be that calm, so it waits at most 50 µs for each name, whic
 `ZoneRangesTest` loads every save and compares it, while saves fail, go uncounted or run beside edits, revisions are dropped and files are damaged. `LargeZoneOf06IT` opens a base and a delta that 0.6 wrote.
 Half of the simulation's federations treat zones of 1 or of 10 names as large, so its crashes, refills, restores and salvages meet these files. Those zones have one range each.
 
-On real processes, a lone gateway and an island of three each took over 2 million edits to 500,000 names. Between them they were killed 23 times: 17 with a byte of a zone's file flipped, and 4 with the disk emptied and a second kill soon after the start. Every gateway's export then equalled the model.
+On real processes, a lone gateway and an island of three took about 2 and 2.6 million edits to 500,000 names. Between them they were killed 23 times: 16 with a byte of a zone's file flipped, and 5 with the disk emptied and a second kill soon after the start. Every gateway's export then equalled the model.
 
 ## On whole gateways
 
