@@ -33,3 +33,5 @@ The rig ran in turn on a busy machine. Its generator shared a core with a relay 
 On one core the first answer comes about 0.3 s later. In the run with 3.0%, refusals ran high for 0.3 s, as they do while only one gateway has a view.
 
 We had expected the ranks to help a cold gateway, and they hurt. A short stall counts as a rush. The compiler and the cold ticket threads then took the worker's core, and the lowered state loop fell behind. So ranks now wait until a gateway is 4 s old and answers from its own view, and the compiler comes first only if slow workers take a third of a core.
+
+Near the limit, one follower on one core took 75,000 lookups a second from its start, once each way. With neither the warm-up nor ranks, over 5% were late in nine of its first 13 seconds. With both, that was so in the first two.

@@ -4,7 +4,7 @@
 
 With [lookups first](lookups-first.md), the workers have 132 of a survivor's 200 points, each 1% of a core. The optimising compiler takes 12, and both survivors stop whenever either collects. With a heap so large that it never did, a trial had gained 17%.
 
-All rates here are from that entry's short days, in thousands a second, one day each. Differences under 8% are noise. TRIAL has the switches and the rigs.
+All rates here are from that entry's short days, in thousands a second, one day each. Differences under 8% are noise. b45e2b1f has the switches and the rigs.
 
 ## The collector
 
@@ -26,7 +26,7 @@ A follower also took 10,000 lookups a second through a drain, on a busy machine,
 
 G1 stays as it is. The larger young generation may gain a little at the limit, but would cost 45 MiB on every day.
 
-Over half of G1's pauses in a drain belong to the markings that the zone table asks for, about once a second, to free its old shards. Counting a shard's readers would end those. It is the next thing to try.
+Over half of G1's pauses in a drain belong to the markings that the zone table asks for, about once a second, to free its old shards. Twice the room for survivors, in the same 40 MiB, halved those markings. But the pauses then summed to 393 ms against 304, since there were more young collections. Counting a shard's readers would end the markings, and is the next thing to try.
 
 ## Compiling
 
@@ -52,7 +52,7 @@ Those three packages now have the usual thresholds. With 0.4, [the warm-up](cold
 | idea | result |
 |---|---|
 | four batches of 512, for six of 256 | 422 against 412, and 424 against 459. The probes' thread saves 1.5 points. |
-| fetching a batch's marks of use and third cache lines ahead (PREFETCH) | Parsing, finding and writing take 0.5 µs of a lookup's 6 to 7, when timed alone. This saved 0.01 to 0.08. |
+| fetching a batch's marks of use and third cache lines ahead (df8ac0dd) | Parsing, finding and writing take 0.5 µs of a lookup's 6 to 7, when timed alone. This saved 0.01 to 0.08. |
 | sending a batch's replies as segments of one buffer | Not built. It needs one destination port and equal sizes, which a load generator has and hosts do not. |
 
 ## More cores
