@@ -53,3 +53,5 @@ These are short days on an idle 32-core EPYC guest, with two cores a gateway. Ea
 
 So ranks gain about a fifth, in one day against two, and the drain keeps nearly the link's pace. The days by AF_XDP also had [less inlining and batches of 512](pauses-and-cores.md). Their trial gaps freed 16% of a core, half the probes' among it, and the drain took that.
 By AF_XDP the drain still lags, so those rates would not hold with the usual catch-up. No peer ran beside them.
+
+Tickets gain at some cost to held names. In `bench/floods`, once each way with one core a gateway, 90,000 new misses a second from one host left other hosts' misses a p99 of 51 ms, against 90 without ranks. Their held names' p99 rose from 17 to 24 ms.

@@ -104,6 +104,9 @@ public final class Rush implements AutoCloseable {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_MS));
       }
       ranked.forEach((id, each) -> each.rank.usual.grant(id));
+      if (!ranked.isEmpty()) {
+        raiseStrays(OwnThread.all());
+      }
       ranked.clear();
       cold = false;
       resting = true;
@@ -117,6 +120,7 @@ public final class Rush implements AutoCloseable {
   private void list(boolean mayRank) {
     List<OwnThread> threads = OwnThread.all();
     CollectorThreads.hasten(threads);
+    raiseStrays(threads);
     workers =
         threads.stream()
             .filter(each -> each.name().matches(workerName + "\\d+"))
@@ -124,6 +128,15 @@ public final class Rush implements AutoCloseable {
             .toList();
     for (OwnThread each : mayRank ? threads : List.<OwnThread>of()) {
       RushRank.of(each).ifPresent(rank -> ranked.putIfAbsent(each.id(), new Ranked(rank)));
+    }
+  }
+
+  /** A thread inherits a low priority from the one that starts it, and may go on to urgent work. */
+  private void raiseStrays(List<OwnThread> threads) {
+    if (ranked.values().stream().anyMatch(each -> each.rank.usual == ThreadPriority.ORDINARY)) {
+      threads.stream()
+          .filter(each -> ThreadPriority.SPARE.isOf(each) && !ranked.containsKey(each.id()))
+          .forEach(each -> ThreadPriority.ORDINARY.grant(each.id()));
     }
   }
 

@@ -50,7 +50,10 @@ class RushTest {
     awaitNiceness(checkpoint, 7);
     assertThat(niceness(stranger)).as("a caller that has shown no certificate").isZero();
 
+    int startedByTheCheckpoint = thread("second-copy", ThreadPriority.SPARE, false);
+
     rushing = false;
+    awaitNiceness(startedByTheCheckpoint, 0);
     awaitNiceness(state, -5);
     awaitNiceness(tickets, -5);
     awaitNiceness(checkpoint, 0);
