@@ -89,4 +89,4 @@ A stricter rule was built for each, and taken out again by the commit "Go back t
 | "Refuse a call whose names changed since its client was heard" | Of eight clients that changed one name at once, seven ran out of their five tries. A slow upload of a busy name failed. A long upload's last batch was also refused for its own earlier ones, which could have been mended. |
 | "Send a datagram to TCP if its host changed the name by HTTP" | A timely update by UDP failed for five minutes after its host had changed the name by HTTP, or sent any bulk upload to the zone. A DHCP server on the operator's machine does just that, and may have no TCP. |
 
-It costs one row for each name of a small update, and two for each log entry with updates. Tests: `LastChangesTest`, `StampsTest`, `ResentUpdateTest`, and the story `GivingUp`.
+It costs one row for each name of a small update, and two for each log entry with updates. With two rows for each zone, an upload over 40,000 zones fell from 8,200 serials a second to 7,100, in one run each on a busy guest. So a request of over 16 zones counts as a change of all. One zone stayed at 40,000. Tests: `LastChangesTest`, `StampsTest`, `ResentUpdateTest`, and the story `GivingUp`.

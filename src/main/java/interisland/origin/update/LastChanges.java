@@ -69,6 +69,7 @@ public final class LastChanges {
 
   private record Subject(int kind, Name name) {
     static final Subject ORDERS = new Subject(ORDER, Name.ROOT);
+    static final Subject EVERYTHING = new Subject(ALL_NAMES, Name.ROOT);
   }
 
   /**
@@ -145,7 +146,8 @@ public final class LastChanges {
     if (!now.latest.isPast(lease)) {
       return false;
     }
-    List<Subject> subjects = new ArrayList<>(List.of(new Subject(ALL_NAMES, zone)));
+    List<Subject> subjects =
+        new ArrayList<>(List.of(new Subject(ALL_NAMES, zone), Subject.EVERYTHING));
     names.forEach(name -> subjects.add(new Subject(NAME, name)));
     boolean[] found = {anyHost && now.forgotten.isPast(lease)};
     for (long generation = now.generation - 1; generation <= now.generation; generation++) {
@@ -181,6 +183,12 @@ public final class LastChanges {
   void updatedAll(Lease lease, Name zone) {
     note(new Subject(ZONE, zone), lease);
     put(new Subject(ALL_NAMES, zone), lease, false);
+  }
+
+  /** Notes an update of many zones as one of all, for the same reason. */
+  void updatedEverywhere(Lease lease) {
+    ordered(lease);
+    put(Subject.EVERYTHING, lease, false);
   }
 
   void finishEntry() {

@@ -32,6 +32,9 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   /** A request of up to this size has each of its names noted in {@link LastChanges}. */
   private static final int FEW_BYTES = 4096;
 
+  /** A larger one has up to this many of its zones noted. */
+  private static final int FEW_ZONES = 16;
+
   private final StateContext replica;
   private final Ledger ledger;
   private final Predicate<Name> followsPrimary;
@@ -173,8 +176,10 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         zone.take(transaction, change, change::apply);
         if (few) {
           lastChanges.updated(lease, transaction.zone(), transaction.names(), false);
-        } else if (first) {
+        } else if (first && serials.size() < FEW_ZONES) {
           lastChanges.updatedAll(lease, transaction.zone());
+        } else if (first && serials.size() == FEW_ZONES) {
+          lastChanges.updatedEverywhere(lease);
         }
         serials.put(transaction.zone(), Serials.of(zone.draft.soa()));
       }

@@ -68,6 +68,26 @@ class LastChangesTest {
   }
 
   @Test
+  void theLastOfManyZonesInOneRequestCountsToo() {
+    Lease late = lease();
+    now += 2100;
+    ByteWriter request = lease().write(new ByteWriter()).u8(Requests.TRANSACTIONS);
+    var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
+    for (int i = 0; i < 200; i++) {
+      String apex = "z" + i + ".earth.";
+      replica.entry(() -> ledger.create(Island.build(apex, 1), info, LocalReplica.EPOCH));
+      Rr record = RecordText.parse(apex + " 60 A 192.0.2.1");
+      new Transaction(Name.of(apex), List.of(), List.of(record)).write(request);
+    }
+    DELETE.write(request);
+    Object result = propose(new Requests(List.of(request.toBytes()))).getFirst();
+    assertThat(((Applied) result).count()).isEqualTo(201);
+
+    assertThat(update(ADD, late)).isZero();
+    assertThat(changes.isOvertaken(late, APEX, ADD.names(), true)).isTrue();
+  }
+
+  @Test
   void soIsALargeTransaction() {
     Lease late = lease();
     now += 2100;
