@@ -117,6 +117,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [related-names](related-names.md) | bringing a whole mail or service job with one miss |
 | [pins](pins.md) | preloads that stay, and the reports of use and misses |
 | [two-million-outside-names](two-million-outside-names.md) | a resolver's state off the heap, and its window |
+| [residents](residents.md) | the benchmark of whole jobs, and its ideal |
+| [upkeep](upkeep.md) | the bytes of keeping fetched names current |
 | [repairing-partial-replicas](repairing-partial-replicas.md) | one that is wrong, and one that never moves |
 | [busy-zones](busy-zones.md) | a partial zone that changes faster than its link |
 | [forks-and-restores-of-partial-replicas](forks-and-restores-of-partial-replicas.md) | a partial replica whose origin, or whose island, goes back in time |

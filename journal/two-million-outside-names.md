@@ -33,3 +33,14 @@ A new leader takes names over 2,000 a tick, where it used to read them all in on
 Every new name counted as just used. Two million preloaded names would then have followed their TTLs for hours, ahead of the few thousand that hosts read. So a name that comes by an order, or along with another, begins idle. Its first use is reported within seconds, and causes a look.
 
 `Usage` had four million bits. With 200,000 names used a day, collisions would have renewed five in six idle names before they expired. It now has 32 bits for each held name. Probes that no look awaits had queues without a bound, which now end at 10,000 names.
+
+## The run
+
+`bench/outside-names --link-rate 2e7 --resolver "--queries-at-once 128 --types A,AAAA"`, once, with one gateway for each island and Unbound, all on four cores of a busy machine. The default 14 types would take seven times the queries. It ran before [replies were packed](upkeep.md).
+
+| two million names | time | Earth's CPU | local lookups meanwhile, p99 |
+|---|---|---|---|
+| preloading and fetching | 16 minutes | 1,033 s, after the preload's first three minutes | 8 ms |
+| refreshing all, of which 20,000 had changed | 6 minutes | 544 s | 7 ms |
+
+Earth's gateway peaked at 794 MiB, and Tharsis's at 579. All of 2,000 sampled answers were right. While the requests came in, Earth's state loop was the limit, and a quarter of its time was CBOR. A real resolver's 50 ms would be the limit long before that.
