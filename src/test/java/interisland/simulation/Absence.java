@@ -156,13 +156,14 @@ final class Absence {
 
   private static Contact forEver(Contact old) {
     return new Contact(
-        old.from(),
-        old.to(),
-        old.startMs(),
-        old.endMs(),
-        old.everyMs() == 0 ? old.endMs() - old.startMs() : old.everyMs(),
-        old.bitsPerSecond(),
-        old.delayMs(),
-        old.endDelayMs());
+            old.from(),
+            old.to(),
+            old.startMs(),
+            old.endMs(),
+            old.everyMs() == 0 ? old.endMs() - old.startMs() : old.everyMs(),
+            old.bitsPerSecond(),
+            old.delayMs(),
+            old.endDelayMs())
+        .on(old.channelOrOnly());
   }
 }

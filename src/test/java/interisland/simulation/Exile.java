@@ -87,15 +87,16 @@ final class Exile {
     long end = World.START + NEW_PLAN_MS;
     return new NoisyContact(
         new Contact(
-            old.from(),
-            old.to(),
-            old.startMs(),
-            old.everyMs() == 0 ? end : old.endMs(),
-            old.everyMs(),
-            old.bitsPerSecond(),
-            old.delayMs(),
-            old.endDelayMs(),
-            end),
+                old.from(),
+                old.to(),
+                old.startMs(),
+                old.everyMs() == 0 ? end : old.endMs(),
+                old.everyMs(),
+                old.bitsPerSecond(),
+                old.delayMs(),
+                old.endDelayMs(),
+                end)
+            .on(old.channelOrOnly()),
         noisy.noise());
   }
 }
