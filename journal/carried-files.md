@@ -31,4 +31,12 @@ With files drawn in every run, 5 of 32 seeds failed at first. The checks of age 
 
 ## Cost
 
+Two islands of one gateway shared four busy cores, with no contact at all. The times are those of the commands. Afterwards the two zones' 3.2 million records were the same.
+
+| backlog | file | export | import | then answered in |
+|---|---|---|---|---|
+| 10 transactions | 966 bytes | 3.5 s | 1.9 s | 6 s at most |
+| the worst day's 3 million edits, and a ticket's reply | 10.9 MB | 12 s | 17 s | 7 s at most |
+| the same, once a receipt of 708 bytes had come back | 805 bytes | 7 s | 4 s | |
+
 An export waits 1.5 s for the writers to fall silent, and up to 20 s under a steady stream of changes. What it has had written stays in custody, and crosses the link too if that returns before a receipt.
