@@ -24,14 +24,16 @@ The last two rows of "after" were taken before reports were gathered.
 - **A lull writes no checkpoint that would spare a start under 200 ms.** It had written 3.7 MB at each gateway to spare 50 ms.
 - **The bulk lane's room is asked for only when it matters.** That was 6% of the state loop in a stream of updates to 600 sites.
 
-| `fleet_cost_grows`, 72 sites against 12, one run each on four busy cores | limit | before | with all but the lull |
-|---|---|---|---|
-| writes for 10 updates, MB at 72 | | 19.4 | 3.7 |
-| writes for the burst | 3 | **5.99** | **4.99**, half of it one lull's checkpoint |
-| writes for the returns | 6 | **7.12** | 3.83 |
-| a site's wait for an update | 1.5 | **4.01** | **3.52** |
+| `fleet_cost_grows`, 72 sites against 12, one run each on four busy cores | limit | before | with all but the lull | with all |
+|---|---|---|---|---|
+| writes for 10 updates, MB at 72 | | 19.4, with a checkpoint | 3.7 | |
+| writes for the burst | 3 | **5.99** | **4.99**, half of it one lull's checkpoint | 1.91 |
+| writes for the returns | 6 | **7.12** | 3.83 | 5.25 |
+| idle log entries | 3 | 2.29 | 2.50 | **3.04** |
+| a site's wait for an update | 1.5 | **4.01** | **3.52** | **3.69** |
 
-The last row measures 72 sites that share four cores.
+**So the script still fails here.** The last two rows seem to measure how short of CPU the 72 sites are, as before. The machine was saturated, and the last run also had the new checkpoints.
+In a simulated day of 60 sites, the last miss after the leader's death took 2.38 s from 9.6 kbit/s up, against 2.34 before.
 
 ## Not built
 
