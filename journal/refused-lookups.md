@@ -25,7 +25,7 @@ A passed miss keeps its place until its ticket comes, and misses shared one room
 A query was repeated only if its peer had fallen silent. Now one that a later answer has overtaken is repeated too, and so is any while at most four are outstanding.
 
 The first version repeated whatever was overtaken. After a peer's death the survivor's queue is out of order, so all looked lost. With 2 ms a query, `FailoverTest` then had a silence of 2.5 s, as in [the first collapse](failover.md).
-Repeats now stop while the newest answer took over 17 ms.
+Repeats now stop while the newest answer took over 17 ms. A gateway that has no view yet cannot tell which queries are misses, so it does not take overtaking for loss.
 
 ## The rest
 

@@ -131,9 +131,11 @@ final class Passing {
       lookLater();
     }
 
+    /** A node with no view cannot tell misses, which later answers overtake, from other queries. */
     private boolean seemsLost(DatagramPacker.Item item) {
       return outstanding.size() <= FEW
           || (item.number() < dequeued
+              && built != FenceMessage.NO_VIEW
               && (inOrder || outstanding.size() <= MAX_QUEUED_WHEN_CONGESTED));
     }
   }

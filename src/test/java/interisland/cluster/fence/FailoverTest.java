@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Floor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -144,6 +145,42 @@ class FailoverTest {
     island.scheduler.runFor(300);
 
     assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompleted());
+  }
+
+  @Test
+  void aNodeWithNoViewDoesNotRepeatTheMissesThatLookupsOvertake() {
+    for (int i = 0; i < 15; i++) {
+      island.commit();
+    }
+    island.scheduler.runFor(100);
+    FenceIsland.Node restarted = island.start("b");
+    restarted.applyMicros = 100_000_000;
+    Floor floor = island.node("a").fence.floorForPeer(1).orElseThrow();
+    Fence viewless = restarted.fence;
+    viewless.count("tharsis 1", floor);
+    island.scheduler.runFor(300);
+    assertThat(viewless.passesAll()).isTrue();
+    List<PassedQuery> misses = new ArrayList<>();
+    for (String peer : List.of("a", "c")) {
+      island
+          .node(peer)
+          .fence
+          .answerPassed(
+              queries ->
+                  queries.forEach(
+                      query -> {
+                        if (query.bytes().length == 2) {
+                          misses.add(query);
+                        } else {
+                          query.reply().accept(new byte[8]);
+                        }
+                      }));
+    }
+
+    viewless.pass(Collections.nCopies(10, new PassedQuery(new byte[2], _ -> {})));
+    load(50);
+
+    assertThat(misses).hasSize(10);
   }
 
   @Test
