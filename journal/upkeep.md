@@ -21,7 +21,7 @@ The guess had been that changes cost most. Nearly half was the hourly reports of
 | A section refers back to the endings and records that it repeats. | A changed address takes 16 bytes in `PackedRepliesTest`, and took over 50. Most of that was the list of fetched types. |
 | Over a round trip of ten minutes or more, a resolver's changes wait for the heartbeat, unless a host waits. | Twenty messages become at most four in `OutsideTest`. The benchmark's fast clock hides most of this gain. |
 
-Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs.
+Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs, on seed 11, it is 0.72 MB at scale 1 and 1.66 MB at scale 3. So it grows by 0.47 MB with each unit. **That misses the aim** of 0.24 MB, which is 1% of the link at full size.
 
 **What went wrong.** Changes that waited for the heartbeat looked like a zone that outruns its link, so the origin swept it, and sent every held name every few seconds. The test counted 13 messages for 4 commands. `SweepPace` now does not look while changes wait by choice.
 
