@@ -447,6 +447,15 @@ paths:
                 properties:
                   changed: {type: boolean}
                   patterns: {type: array, items: {type: string}}
+                  resolvers:
+                    description: The named zones that a resolver fills. Their names are pushed only if they are shared.
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        zone: {type: string}
+                        origin: {type: string}
+                        shared: {type: boolean, description: Absent until a reply has shown it.}
         default: {$ref: "#/components/responses/Error"}
   /v1/admin/unsubscribe:
     post:
@@ -955,6 +964,7 @@ paths:
         - {name: max_names, in: query, schema: {type: integer}, description: "By default it suits the gateway's memory."}
         - {name: trust_ad, in: query, schema: {type: boolean}, description: "Pass on its AD flag."}
         - {name: queries_at_once, in: query, schema: {type: integer}, description: "32 by default."}
+        - {name: share, in: query, schema: {type: boolean}, description: "Whether subscribers are sent every name; false by default."}
         - {name: types, in: query, schema: {type: string}, description: "The types to fetch, with commas between."}
       responses:
         "200": {description: "Done.", content: {application/json: {schema: {$ref: "#/components/schemas/Resolvers"}}}}
@@ -1572,6 +1582,7 @@ components:
         max_names: {type: integer}
         trust_ad: {type: boolean}
         queries_at_once: {type: integer}
+        share: {type: boolean}
         min_ttl_s: {type: integer}
         stale_after_s: {type: integer}
         trouble: {type: [string, "null"]}

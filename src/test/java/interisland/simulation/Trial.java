@@ -129,6 +129,10 @@ final class Trial {
     if (forMailing.nextInt(STORY_ODDS) == 0) {
       stories.add(new Mailing(new SideZones(this, forMailing), requests, hasTightCaps(seed)));
     }
+    SplittableRandom forSharing = new SplittableRandom(31 * seed).split();
+    if (forSharing.nextInt(STORY_ODDS) == 0) {
+      stories.add(new Sharing(new SideZones(this, forSharing)));
+    }
     trustedHubs =
         seed % UNTRUSTING_EVERY == 0
             ? Set.of()

@@ -238,7 +238,8 @@ final class OutsideZone {
   private static Rr soa(WayOut way, int serial) {
     int ttl = way.minTtlS();
     byte[] server = Delegations.RESOLVER_SERVER.wire();
-    ByteWriter data = new ByteWriter().raw(server).raw(server);
+    ByteWriter data =
+        new ByteWriter().raw(server).raw(way.share() ? Delegations.SHARING_MAILBOX.wire() : server);
     return new Rr(
         way.apex(),
         Type.SOA,

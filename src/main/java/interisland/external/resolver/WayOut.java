@@ -28,6 +28,9 @@ import org.xbill.DNS.Type;
  * @param trustsAd whether the resolver's AD flag is passed on, which DANE and SSHFP need. It is off
  *     by default, since whoever is on the way to the resolver can forge that flag. Turn it on for a
  *     validating resolver on this machine or a trusted network. See journal/ad-flag.md
+ * @param share whether an island that subscribes to the zone is sent all its names. That spares a
+ *     small island about a quarter of its waits, but shows it what others ask for. So it is off
+ *     unless the islands trust each other with that. See journal/sharing-outside-names.md
  */
 public record WayOut(
     Name apex,
@@ -38,7 +41,9 @@ public record WayOut(
     List<Integer> types,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer window,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean trustsAd) {
+        boolean trustsAd,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean share) {
   public static final int DEFAULT_QUERIES_AT_ONCE = 32;
   public static final int MOST_QUERIES_AT_ONCE = 1024;
   public static final int DEFAULT_MIN_TTL_S = 300;
@@ -94,7 +99,7 @@ public record WayOut(
       int minTtlS,
       int maxNames,
       List<Integer> types) {
-    this(apex, resolver, staleAfterMs, minTtlS, maxNames, types, null, false);
+    this(apex, resolver, staleAfterMs, minTtlS, maxNames, types, null, false, false);
   }
 
   /** The limit of names that suits a gateway with a heap of this size. */
@@ -116,11 +121,17 @@ public record WayOut(
   }
 
   public WayOut trustingAd(boolean trusts) {
-    return new WayOut(apex, resolver, staleAfterMs, minTtlS, maxNames, types, window, trusts);
+    return new WayOut(
+        apex, resolver, staleAfterMs, minTtlS, maxNames, types, window, trusts, share);
+  }
+
+  public WayOut sharing(boolean shares) {
+    return new WayOut(
+        apex, resolver, staleAfterMs, minTtlS, maxNames, types, window, trustsAd, shares);
   }
 
   WayOut withBound(long boundMs) {
-    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window, trustsAd);
+    return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window, trustsAd, share);
   }
 
   /** The least weight of a requester that has asked for a good part of the limit. */

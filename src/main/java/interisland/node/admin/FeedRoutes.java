@@ -13,10 +13,16 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.ticket.TicketCommand;
+import interisland.zone.Claim;
+import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.Delegations;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's orders about feeds and tickets. */
 public final class FeedRoutes implements RouteGroup {
@@ -54,7 +60,37 @@ public final class FeedRoutes implements RouteGroup {
     boolean changed = orders.give(command.apply(patterns));
     call.json(
         200,
-        Map.of("changed", changed, "patterns", orders.read(island.feeds()::status).patterns()));
+        Map.of(
+            "changed",
+            changed,
+            "patterns",
+            orders.read(island.feeds()::status).patterns(),
+            "resolvers",
+            orders.read(() -> resolversAmong(patterns))));
+  }
+
+  /**
+   * A zone that a resolver fills, and that is never held whole.
+   *
+   * @param shared null if no reply has shown that yet
+   */
+  record ResolversZone(Name zone, String origin, @Nullable Boolean shared) {}
+
+  /** Before its origin's list has come, the root is taken for a resolver's zone. */
+  private List<ResolversZone> resolversAmong(List<ZonePattern> patterns) {
+    Zones zones = island.state().zones().snapshot();
+    List<Name> listed = island.feeds().ways().subscribedInPart();
+    List<ResolversZone> found = new ArrayList<>();
+    for (ZonePattern pattern : patterns) {
+      Name apex = pattern.name();
+      Zone zone = zones.get(apex);
+      Claim claim = zones.claim(apex);
+      if (claim != null && (listed.contains(apex) || (apex.isRoot() && !claim.listed()))) {
+        Boolean shared = (zone == null || zone.soa() == null) ? null : Delegations.isShared(zone);
+        found.add(new ResolversZone(apex, claim.island(), shared));
+      }
+    }
+    return found;
   }
 
   private void aboutIsland(Call call, Function<String, FeedCommand> command) throws IOException {

@@ -53,6 +53,7 @@ public final class OutsideRoutes implements RouteGroup {
         "max_names",
         "trust_ad",
         "queries_at_once",
+        "share",
         "types");
     router.post("/v1/admin/resolvers/remove", this::close, "zone");
     router.post("/v1/admin/preload", this::preload, "for_now");
@@ -90,7 +91,10 @@ public final class OutsideRoutes implements RouteGroup {
                 known.map(WayOut::queriesAtOnce).orElse(WayOut.DEFAULT_QUERIES_AT_ONCE)),
             call.parameter("trust_ad").isPresent()
                 ? call.flag("trust_ad")
-                : known.filter(WayOut::trustsAd).isPresent());
+                : known.filter(WayOut::trustsAd).isPresent(),
+            call.parameter("share").isPresent()
+                ? call.flag("share")
+                : known.map(WayOut::share).orElse(false));
     OwnZones.checkBound(way.staleAfterMs());
     var _ = orders.give(new OutsideCommand.Open(way));
     list(call);
@@ -123,6 +127,7 @@ public final class OutsideRoutes implements RouteGroup {
           .put("max_names", way.maxNames())
           .put("queries_at_once", way.queriesAtOnce())
           .put("trust_ad", way.trustsAd())
+          .put("share", way.share())
           .put("min_ttl_s", way.minTtlS())
           .put("stale_after_s", way.staleAfterMs() / 1000)
           .put("trouble", standing.trouble())

@@ -87,8 +87,9 @@ final class ExistingDns {
             .optional("queries_at_once")
             .map(value -> value.count(1, WayOut.MOST_QUERIES_AT_ONCE))
             .orElse(WayOut.DEFAULT_QUERIES_AT_ONCE);
+    boolean share = section.flag("share", false);
     return () ->
-        new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce, trustsAd);
+        new WayOut(apex, resolver, bound, minTtlS, maxNames, types, queriesAtOnce, trustsAd, share);
   }
 
   private static Secondary secondary(Section section, List<TsigKey> keys, Set<String> seen) {

@@ -1,5 +1,7 @@
 package interisland.replication.feed;
 
+import interisland.dns.Name;
+import interisland.dns.ZonePattern;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedTopology;
@@ -10,6 +12,7 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,21 @@ record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
   public boolean isCovered(String origin) {
     FeedTopology topology = registry.get().topology();
     return context.suffixes().local().all().map(topology::owner).anyMatch(origin::equals);
+  }
+
+  @Override
+  public List<Name> subscribedInPart() {
+    return registry.get().settings.patterns.stream()
+        .map(ZonePattern::name)
+        .filter(apex -> !apex.isWildcard() && isListedInPart(apex))
+        .toList();
+  }
+
+  private boolean isListedInPart(Name apex) {
+    String origin = registry.get().topology().owner(apex);
+    Feed feed = origin == null ? null : feed(origin);
+    Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+    return listing != null && !listing.shape().whole();
   }
 
   @Override

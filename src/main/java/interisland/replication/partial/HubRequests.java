@@ -1,5 +1,7 @@
 package interisland.replication.partial;
 
+import interisland.base.store.Page;
+import interisland.base.store.Store;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.feed.state.Moment;
@@ -13,7 +15,10 @@ import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.lookup.Answer;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /** Joins a hub's side that answers to its side that asks. The state loop owns it. */
@@ -85,6 +90,15 @@ record HubRequests(
     } else {
       asking.get().expiry.use(held);
     }
+  }
+
+  @Override
+  public byte @Nullable [] visitHeld(Name apex, byte[] from, int limit, Consumer<Name> visitor) {
+    byte[] prefix = Holdings.prefix(apex);
+    byte[] start = Arrays.compareUnsigned(from, prefix) < 0 ? prefix : from;
+    Page page = Page.read(replica.store(), start, Store.after(prefix), limit);
+    page.rows().forEach(row -> visitor.accept(Holdings.Holding.of(row).held().name()));
+    return page.next();
   }
 
   @Override

@@ -27,6 +27,27 @@ final class FeedCommands {
     JsonNode send() throws IOException {
       return choose("subscribe");
     }
+
+    @Override
+    String describe(JsonNode result) {
+      return super.describe(result)
+          + result
+              .path("resolvers")
+              .valueStream()
+              .map(Subscribe::ofResolver)
+              .collect(Collectors.joining());
+    }
+
+    private static String ofResolver(JsonNode zone) {
+      JsonNode shared = zone.path("shared");
+      String text =
+          !shared.isBoolean()
+              ? "\nIf a resolver fills %s, nothing will be pushed unless %s has given `resolver add --share`."
+              : shared.asBoolean()
+                  ? "\nEvery name of %s that any island uses will be pushed, as %s shares them."
+                  : "\nA resolver fills %s, and nothing will be pushed until %s gives `resolver add --share`.";
+      return text.formatted(zone.path("zone").asString(), zone.path("origin").asString());
+    }
   }
 
   @Command(name = "unsubscribe", description = "Go back to fetching zones name by name.")

@@ -80,6 +80,12 @@ final class ResolverCommand {
     private @Nullable Boolean trustsAd;
 
     @Option(
+        names = "--share",
+        negatable = true,
+        description = "Send every name of the zone to each island that subscribes to it.")
+    private @Nullable Boolean share;
+
+    @Option(
         names = "--types",
         paramLabel = "A,AAAA,...",
         description = "The record types to fetch. Default: the 14 usual ones.")
@@ -108,6 +114,8 @@ final class ResolverCommand {
           trustsAd,
           "queries_at_once",
           queriesAtOnce,
+          "share",
+          share,
           "types",
           types,
           "stale_after_s",

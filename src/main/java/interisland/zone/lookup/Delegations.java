@@ -22,6 +22,9 @@ public final class Delegations {
   /** The server in the SOA of a zone that a recursive resolver fills. */
   public static final Name RESOLVER_SERVER = Name.of("interisland.invalid.");
 
+  /** The mailbox in such an SOA, if the zone's island shares its names. */
+  public static final Name SHARING_MAILBOX = Name.of("shared.interisland.invalid.");
+
   /** The first label of an {@link #echoProbe}. */
   private static final byte[] PROBE_LABEL = "\14_interisland".getBytes(US_ASCII);
 
@@ -105,6 +108,15 @@ public final class Delegations {
     boolean shown = type == Type.A && zone != null && isResolvers(zone) && !zone.info().withheld();
     Verdict verdict = shown ? requireNonNull(zone).verdict(name) : null;
     return verdict != null && verdict.lists(Verdict.ADDRESS_AWAITED);
+  }
+
+  /** Whether the zone's SOA shows that any island may be sent all the names that it has. */
+  public static boolean isShared(Zone zone) {
+    Rr soa = zone.soa();
+    return soa != null
+        && !zone.whole()
+        && isResolvers(soa)
+        && Name.fromWire(soa.data(), RESOLVER_SERVER.length()).equals(SHARING_MAILBOX);
   }
 
   public static boolean isResolvers(Rr soa) {

@@ -6,6 +6,7 @@ import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.Receipt;
 import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.ReplySection;
+import interisland.replication.partial.wire.Wanting;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,7 @@ public final class AnsweredNames {
   }
 
   public static List<Name> namesIn(byte[] message, NameRequest.Kind kind) {
-    if ((message[0] & 0xff) == Receipt.TAG) {
+    if ((message[0] & 0xff) == Receipt.TAG || (message[0] & 0xff) == Wanting.TAG) {
       return List.of();
     }
     return NameRequest.Message.read(message).requests().stream()

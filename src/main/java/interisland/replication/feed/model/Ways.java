@@ -1,7 +1,9 @@
 package interisland.replication.feed.model;
 
+import interisland.dns.Name;
 import interisland.replication.feed.wire.Lineage;
 import interisland.zone.Zone;
+import java.util.List;
 
 /** What the feeds know of the way to each origin. Ages and lineages need a command. */
 public interface Ways {
@@ -48,6 +50,11 @@ public interface Ways {
   /** Whether a local zone takes the place of any of the origin's names here. */
   default boolean isCovered(String origin) {
     return false;
+  }
+
+  /** The zones that this island subscribes to by name, and that cannot be held whole. */
+  default List<Name> subscribedInPart() {
+    return List.of();
   }
 
   /** The lineage of a replica as it is shown. */

@@ -105,10 +105,16 @@ public final class Holdings {
 
   public final NameCount count;
   private final Store store;
+  private Consumer<HeldName> onAdded = _ -> {};
 
   public Holdings(Store store) {
     this.store = store;
     count = new NameCount(store);
+  }
+
+  /** The listener hears of each name that gains a row. */
+  public void onAdded(Consumer<HeldName> listener) {
+    onAdded = listener;
   }
 
   public @Nullable Holding get(HeldName held) {
@@ -125,6 +131,7 @@ public final class Holdings {
     Holding before = get(held);
     if (before == null) {
       count.add(1);
+      onAdded.accept(held);
     }
     Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;
     store.put(

@@ -3,10 +3,13 @@ package interisland.replication.partial.ask;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Store;
+import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.state.Moment;
 import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.Wanting;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,12 @@ public final class Source {
 
     /** When the origin last confirmed the partial replicas, if it has since 0.7. */
     @Nullable Moment confirmed;
+
+    /** The shared zones that the present source has been told are wanted. */
+    List<Name> wanted = List.of();
+
+    /** How many of those were then known to be shared. */
+    long shared;
   }
 
   final State state;
@@ -88,6 +97,14 @@ public final class Source {
     }
     transport.send(
         peer(), channel, Envelope.around(Envelope.Kind.ASKING, origin, state.term, message));
+  }
+
+  /** Tells the source of which shared zones every name is wanted. */
+  void want(Transport transport, List<Name> apexes, long shared) {
+    state.shared = shared;
+    state.wanted = apexes;
+    save();
+    send(transport, Transport.Channel.REQUEST, new Wanting(apexes).toBytes());
   }
 
   /** Whether a message from that island is of the present term. */

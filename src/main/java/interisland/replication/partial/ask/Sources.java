@@ -272,6 +272,7 @@ public final class Sources {
       turnToOrigin(origin, SwitchCause.DOUBT);
     }
     state.term = 0;
+    state.wanted = List.of();
     origin.source.save();
   }
 
@@ -315,6 +316,7 @@ public final class Sources {
     state.hub = hub;
     state.term = hub != null || state.originKnowsTerms ? ++state.lastTerm : 0;
     state.since = replica.elapsed();
+    state.wanted = List.of();
     origin.source.save();
     origin.dropConfirmations();
     requireNonNull(changes.get(cause)).increment();

@@ -219,7 +219,7 @@ final class HubOffer implements Offer, NameResolver {
     return !homes.isEmpty()
         && switch (request.stage()) {
           case TO_CONFIRM -> false;
-          case FETCHED, REFUSED, RELATED -> true;
+          case FETCHED, REFUSED, RELATED, PUSHED -> true;
           case NEW ->
               homes.stream().anyMatch(Delegations::isResolvers)
                   || !upstream.isMissed(request.name());

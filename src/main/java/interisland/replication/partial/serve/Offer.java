@@ -48,6 +48,11 @@ sealed interface Offer permits OwnOffer, HubOffer {
   /** What the subscriber may be told of a name, or null if that is not known. */
   @Nullable Verdict verdictToTell(Zone zone, Name name);
 
+  /** Whether {@link #verdictToTell} gives what a partial zone holds of the name. */
+  default boolean isToldAsHeld(Zone zone, Name name) {
+    return !isHeldBack(zone);
+  }
+
   Lineage lineage(Zone zone);
 
   /**

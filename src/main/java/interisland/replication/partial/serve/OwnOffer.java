@@ -76,14 +76,21 @@ record OwnOffer(
     if (zone.whole()) {
       return verdictOfWhole(zones, zone, name);
     }
+    return isOfHiddenZone(zones, name) ? resolver().denial(zone.apex(), name) : zone.verdict(name);
+  }
+
+  @Override
+  public boolean isToldAsHeld(Zone zone, Name name) {
+    return !isHeldBack(zone) && !isOfHiddenZone(replica.zones().snapshot(), name);
+  }
+
+  private boolean isOfHiddenZone(Zones zones, Name name) {
     Zone nearest = zones.enclosing(name);
     Claim claim = nearest == null ? zones.claim(name) : null;
     // An awaited zone that is not hidden is closed.
-    boolean hidden =
-        nearest == null
-            ? claim != null && claim.awaited()
-            : isHidden(nearest) || isInAbsentHiddenZone(name, nearest);
-    return hidden ? resolver().denial(zone.apex(), name) : zone.verdict(name);
+    return nearest == null
+        ? claim != null && claim.awaited()
+        : isHidden(nearest) || isInAbsentHiddenZone(name, nearest);
   }
 
   static @Nullable Verdict verdictOfWhole(Zones zones, Zone zone, Name name) {

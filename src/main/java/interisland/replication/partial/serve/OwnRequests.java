@@ -3,6 +3,8 @@ package interisland.replication.partial.serve;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a hub needs of its own side that asks. The state loop owns it. */
 public interface OwnRequests {
@@ -35,6 +37,9 @@ public interface OwnRequests {
 
   /** Keeps a replica's name, even if its zone turns partial. */
   void keep(Zone zone, Name name);
+
+  /** Visits some of a partial zone's names from a key on. Returns where to go on, or null. */
+  byte @Nullable [] visitHeld(Name apex, byte[] from, int limit, Consumer<Name> visitor);
 
   /** Counts as a use of the name here. It changes no state. */
   void used(Name name);
