@@ -289,6 +289,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 |---|---|---|
 | `lost_link_local_resolver_kills_island` | fixed | [notes](bugs/lost_link_local_resolver_kills_island.md) |
 | `hub_gateways_differ_after_neighbours_upgrade` | fixed | [notes](bugs/hub_gateways_differ_after_neighbours_upgrade.md) |
+| a hub's leader ends on history for which it has no seal | fixed | [notes](bugs/hub-sends-history-without-seals.md) |
 | a refill that stalled forgets a saved update | fixed | [notes](bugs/stalled-refill-forgets-saved-update.md) |
 | a slow clock passes for a prompt founding | fixed | [notes](bugs/slow-clock-passes-for-a-prompt-founding.md) |
 | `member add` trusts an old list | fixed | [notes](bugs/member-add-trusts-an-old-list.md) |

@@ -77,6 +77,12 @@ public final class Seals {
     return found.getLast();
   }
 
+  public boolean hasMarkAfter(long id, long sequence) {
+    List<Mark> found = new ArrayList<>();
+    scan(id, sequence + 1, Long.MAX_VALUE, mark -> !found.add(mark));
+    return !found.isEmpty();
+  }
+
   public void dropMarks(long id, long from, long before) {
     List<Mark> marks = new ArrayList<>();
     scan(id, from, before, marks::add);

@@ -381,7 +381,7 @@ public final class FeedSender {
       if (pipeline.hasBulk(id) || (cursor.bulkMessages() > 0 && !bulkDrained.getAsBoolean())) {
         continue;
       }
-      if (spot.sent() < context.ledger().oldestSequence(zone.apex())) {
+      if (!Serving.canSendAfter(context, feed, zone, id, spot.sent())) {
         continue; // only a planned spot can be this old; its commit sets it right
       }
       Stretch stretch =
