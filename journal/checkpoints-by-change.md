@@ -84,3 +84,32 @@ On real processes, a lone gateway and an island of three took about 2 and 2.6 mi
 ## On whole gateways
 
 `bench/come-back --seed 61 --misses 0` wrote 171 bytes for an edit with a third, and 153 to 195 with a quarter, against 229 in one run before. Every answer was right. The machine was too crowded for its times to mean anything.
+
+## At ten times the size
+
+`bench/ten-times-day --seed 41 --link-rate 4e6 --load-only` ran once on c257fcb5, on an idle machine of 32 cores. It passed for the first time. No answer was wrong, and tickets were not read. That commit has many other changes, so the first row is not this one's gain alone.
+
+| | target | [before](ten-times.md#the-whole-day-on-one-machine) | c257fcb5 |
+|---|---|---|---|
+| late in the worst 10 s | 1% | no verdict | 0.23% |
+| bytes for an edit, at 4 Mbit/s | 250 | 508 | 250 |
+| peak MiB | 2,200 | 2,750 to 2,900 | **2,378 to 2,583** |
+| a killed gateway's own table, s | 5 | 4.8 | **8.8** |
+| an empty one's, s | 6.9 | 12.3 | **21.6** |
+
+**Both returns are slower than in that earlier run,** where we had expected them to be quicker. The two are not alike: the earlier build passed only 1,000 lookups a second to its peers. This one passed all, for 7 and 12 s of its four cores' time.
+But part of it is this design's own.
+
+| step, s from the start | killed | emptied |
+|---|---|---|
+| it counts in the fence | 1.7 | 14.3, after a copy of 11.9 s that had taken 6.9 |
+| loaded | 4.2 | 17.3 |
+| its own effects | 5.2 | 17.3 |
+| a peer's effects | 8.7 | 21.5 |
+
+Its own effects now take a second. But a load applies up to a quarter of the zone as changes, and took 3.2 to 4.5 s of CPU on threads that ranked below the lookups. The copy is larger by those changes, and is paced.
+The loaders have since been given the state loop's priority, and the zones' effects a thread of their own. **Neither has been run at this size,** and nor has the stock 2 Mbit/s.
+
+Next to try: pass fewer lookups on while the cores are short; keep two requests for effects under way; and leave the dead pieces out of a copy.
+
+An independent check made 1.95 million edits with 12 faults, and a backup and a restore. Every export equalled its model.

@@ -60,3 +60,8 @@ Nothing is trusted but the checksum, so there is no record of progress to damage
 
 History is about 45% of a checkpoint, and lookups need none of it. But a member without it may not vote, or it could be the only holder of a state that it lacks. One that does not vote is sent no entries, and so cannot be current.
 That needs learners in the log, and a store whose reads can wait for a file. The order of the files gains nothing without those.
+
+## What it costs
+
+At ten times the size, over loopback, the copy took 11.9 s where an earlier run's had taken 6.9. Its size was not noted, and the copier's TLS alone took 7.6 s of one thread. [The whole run](checkpoints-by-change.md#at-ten-times-the-size) had 0.23% of its lookups late.
+An independent check found that a follower whose syncs take 300 ms makes a refill take 23 s and not 3, since it is given 10 s before the leader is asked.
