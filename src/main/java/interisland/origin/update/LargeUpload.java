@@ -30,6 +30,7 @@ final class LargeUpload {
 
   private final StateContext replica;
   private final Name zone;
+  private final long givenAt;
   private final Supplier<Lease> permit;
   private final byte[] editor;
 
@@ -49,6 +50,7 @@ final class LargeUpload {
       Supplier<Lease> permit) {
     this.editor = editor.write(new ByteWriter()).toBytes();
     this.replica = replica;
+    givenAt = replica.loop().nanos();
     this.permit = permit;
     zone = whole.zone();
     Map<Boolean, List<Rr>> soas =
@@ -64,6 +66,10 @@ final class LargeUpload {
   CompletableFuture<Object> start() {
     begin();
     return result;
+  }
+
+  private long age() {
+    return replica.clock().during((replica.loop().nanos() - givenAt) / 1_000_000);
   }
 
   private void begin() {
@@ -82,7 +88,8 @@ final class LargeUpload {
     boolean last = index == parts.size() - 1;
     propose(
         lease ->
-            new UpdateCommand.Part(id, index, last, parts.get(index), lease, last ? editor : null),
+            new UpdateCommand.Part(
+                id, index, last, parts.get(index), lease, last ? editor : null, age()),
         outcome -> {
           if (outcome.getFirst() instanceof Integer next) {
             send(id, next);

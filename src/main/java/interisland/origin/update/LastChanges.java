@@ -113,7 +113,12 @@ public final class LastChanges {
       Mark from = now.after(current().latest);
       end = new Mark(0, from.elapsed + left, from.time + left);
     } else {
-      end = heard.position() == 0 ? new Mark(0, heard.elapsed(), heard.time()) : Mark.NONE;
+      // Only a signature gives no position, and its time is rounded down to a second.
+      long second = clock.during(1000);
+      end =
+          heard.position() == 0
+              ? new Mark(0, heard.elapsed() + second, heard.time() + second)
+              : Mark.NONE;
     }
     return new Lease(
         sender.id(), sender.host(), now.elapsed, heard.position(), end.elapsed, end.time);
@@ -176,19 +181,32 @@ public final class LastChanges {
   /** Notes an update of these names. */
   void updated(Lease lease, Name zone, Collection<Name> names, boolean signed) {
     note(new Subject(ZONE, zone), lease);
-    names.forEach(name -> put(new Subject(NAME, name), lease, signed));
+    names.forEach(name -> put(key(new Subject(NAME, name), lease, signed), markOf(lease)));
   }
 
-  /** Notes a large update as one of all names, since a row for each would slow it. */
-  void updatedAll(Lease lease, Name zone) {
+  /**
+   * Notes a large update as one of all names, since a row for each would slow it.
+   *
+   * @param age how long ago it reached its gateway. It is dated then, since updates that came later
+   *     have waited for it, and it cannot be what their clients did next.
+   */
+  void updatedAll(Lease lease, Name zone, long age) {
+    Mark now = markOf(lease);
+    Mark given = new Mark(now.position, now.elapsed - age, now.time - age);
     note(new Subject(ZONE, zone), lease);
-    put(new Subject(ALL_NAMES, zone), lease, false);
+    putAll(new Subject(ALL_NAMES, zone), lease, given);
   }
 
   /** Notes an update of many zones as one of all, for the same reason. */
   void updatedEverywhere(Lease lease) {
     ordered(lease);
-    put(Subject.EVERYTHING, lease, false);
+    putAll(Subject.EVERYTHING, lease, markOf(lease));
+  }
+
+  private void putAll(Subject subject, Lease lease, Mark mark) {
+    byte[] key = key(subject, lease, false);
+    byte[] before = replica.store().get(key);
+    put(key, before == null ? mark : mark.after(Mark.read(new ByteReader(before))));
   }
 
   void finishEntry() {
@@ -255,13 +273,12 @@ public final class LastChanges {
     return new Mark(replica.position(), elapsed, replica.time());
   }
 
-  private void put(Subject subject, Lease lease, boolean signed) {
-    Head now = head;
-    replica
-        .store()
-        .put(
-            key(now.generation, subject).u64(lease.host()).u8(signed ? 1 : 0).toBytes(),
-            markOf(lease).write(new ByteWriter()).toBytes());
+  private void put(byte[] key, Mark mark) {
+    replica.store().put(key, mark.write(new ByteWriter()).toBytes());
+  }
+
+  private byte[] key(Subject subject, Lease lease, boolean signed) {
+    return key(head.generation, subject).u64(lease.host()).u8(signed ? 1 : 0).toBytes();
   }
 
   private boolean isPast(Subject subject, Lease lease) {

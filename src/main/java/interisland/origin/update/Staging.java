@@ -136,7 +136,7 @@ final class Staging {
         }
         opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));
         ledger.commit(draft);
-        lastChanges.updatedAll(part.lease(), old.zone());
+        lastChanges.updatedAll(part.lease(), old.zone(), part.age());
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);
       }

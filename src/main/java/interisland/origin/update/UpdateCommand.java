@@ -30,12 +30,20 @@ public sealed interface UpdateCommand extends Command<List<Object>> {
    * A {@link Transaction} with some of its names, or the last part, which commits it. Gives the
    * index of the part that is wanted next, or {@link Applied} once it is committed or refused.
    *
+   * @param age the mission time since its gateway was given the transaction
    * @param editor the last part's {@link Editor}
    */
-  record Part(long id, int index, boolean last, byte[] bytes, Lease lease, byte @Nullable [] editor)
+  record Part(
+      long id,
+      int index,
+      boolean last,
+      byte[] bytes,
+      Lease lease,
+      byte @Nullable [] editor,
+      long age)
       implements UpdateCommand {
     Part(long id, int index, boolean last, byte[] bytes) {
-      this(id, index, last, bytes, Lease.NONE, null);
+      this(id, index, last, bytes, Lease.NONE, null, 0);
     }
   }
 

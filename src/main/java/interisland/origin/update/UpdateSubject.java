@@ -177,7 +177,7 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
         if (few) {
           lastChanges.updated(lease, transaction.zone(), transaction.names(), false);
         } else if (first && serials.size() < FEW_ZONES) {
-          lastChanges.updatedAll(lease, transaction.zone());
+          lastChanges.updatedAll(lease, transaction.zone(), 0);
         } else if (first && serials.size() == FEW_ZONES) {
           lastChanges.updatedEverywhere(lease);
         }

@@ -316,6 +316,17 @@ class ResentUpdateTest {
   }
 
   @Test
+  void aChangeInTheSecondOfItsSigningMayHaveComeFirst() throws IOException {
+    byte[] delayed = moveAt(0, 1);
+    rig.now += 900;
+    deleteByHttp(CLIENT);
+    rig.now -= 900;
+    pass(3);
+
+    assertThat(send(delayed, udp())).isZero();
+  }
+
+  @Test
   @KnownBug("fast-clock-datagram")
   void thoughItsClockIsFast() throws IOException {
     byte[] delayed = moveAt(6, 1);

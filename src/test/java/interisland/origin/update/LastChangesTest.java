@@ -26,6 +26,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Commands that passed their gateway's last look, and were then held up before the log. */
 class LastChangesTest {
@@ -95,9 +97,21 @@ class LastChangesTest {
     long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
 
     Object result =
-        propose(new UpdateCommand.Part(id, 0, true, ADD.toPart(null), late, null)).getFirst();
+        propose(new UpdateCommand.Part(id, 0, true, ADD.toPart(null), late, null, 0)).getFirst();
     assertThat(((Applied) result).refusal()).matches(LastChanges::wasOvertaken);
     assertThat(hasName()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500, false", "500, true"})
+  void aLargeTransactionOvertakesOnlyWhatHadRunOutBeforeItCame(long age, boolean overtakes) {
+    Sender.Heard heard = new Sender.Heard(0, now, now, 2000);
+    Lease signed = changes.lease(new Sender(0, 0, () -> heard));
+    long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
+    now += 3000;
+    propose(new UpdateCommand.Part(id, 0, true, DELETE.toPart(null), lease(), null, age));
+
+    assertThat(changes.isOvertaken(signed, APEX, ADD.names(), true)).isEqualTo(overtakes);
   }
 
   @Test
