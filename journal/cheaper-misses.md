@@ -42,6 +42,17 @@ The last were timed together with the cache, by `TicketBenchmark` with 400,000 m
 | before | 16.0, 16.9, 19.3, 14.4; 13.6, 12.8, 14.7, 15.7 |
 | after | 15.2, 12.0, 10.8, 11.2; 11.3, 11.3, 9.6, 9.4 |
 
+## On an idle machine
+
+`bench/misses --shared --scale 0.2 --seed 52 --rate 20000 --misses 4800 --seconds 15` ran twice for each build, all four side by side on an idle 32-core guest. The later build also has other work, such as new flags for the compiler.
+
+| µs a miss on each gateway | bc618257 | c257fcb5 |
+|---|---|---|
+| all three up | 55.8, 55.8 | 47.7, 47.9 |
+| the leader dead | 44.4, 42.7 | 38.5, 38.1 |
+
+That is an eighth less, and nearly twice the target.
+
 ## What failed, or was not built
 
 | idea | result |
@@ -58,7 +69,7 @@ The round is what is left. It comes 75 times a second because a client retries a
 A refusal costs 5.5 µs, mostly to send it, and lookup workers run ahead of tickets. [Earlier work](overload-of-misses.md) turned down silence, since every refused host would wait for a timeout. Now the first 5,000 a second are told, and the rest dropped. A small overload is as polite as before.
 
 `overload_makes_every_ticket_late` was made to offer 108,000 a second to one core. Tickets on time rose from 9,000 a second to 24,000, in one run each. An earlier run without the change had 17,000.
-At twice its own measure of the capacity it passed four runs of four, with one, two or eight addresses for that measure. It got 1.2 to 1.5 times a capacity of 21,000 to 26,000, so that was measured too low. The build without the change passed once and failed once, when a flood's refusals had been counted as capacity.
+At twice its own measure of the capacity it passed four runs of four, with one, two or eight addresses for that measure. It got 1.2 to 1.5 times a capacity of 21,000 to 26,000, so that was measured too low. The build without the change passed once and failed once, when a flood's refusals had been counted as capacity. On the idle guest it failed, with 0.17 of 66,000.
 
 ## Two things that were only measured
 

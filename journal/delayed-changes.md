@@ -90,3 +90,7 @@ A stricter rule was built for each, and taken out again by the commit "Go back t
 | "Send a datagram to TCP if its host changed the name by HTTP" | A timely update by UDP failed for five minutes after its host had changed the name by HTTP, or sent any bulk upload to the zone. A DHCP server on the operator's machine does just that, and may have no TCP. |
 
 It costs one row for each name of a small update, and two for each log entry with updates. With two rows for each zone, an upload over 40,000 zones fell from 8,200 serials a second to 7,100, in one run each on a busy guest. So a request of over 16 zones counts as a change of all. One zone stayed at 40,000. Tests: `LastChangesTest`, `StampsTest`, `ResentUpdateTest`, and the story `GivingUp`.
+
+## What an independent check found of the leases
+
+A timely update that waited over 2 s behind a large transaction was refused as overtaken by it, though they shared no name. A large transaction is now dated by when it reached its gateway. That mended TCP alone: a time of signing is rounded down, so a second is now allowed for that too.
