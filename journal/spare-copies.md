@@ -24,3 +24,7 @@ A zone that is behind its list asks for no copy, so a drain is not slowed by cop
 ## What it costs
 
 One compressed copy on the hub's disk, and up to 40 times that in history at the hub and the origin. The link carries a copy for each 20 of history, and one of each zone when a hub of 0.6 is upgraded. `SpareCopiesTest` measures that one, and that an island with nobody behind it asks for none.
+
+## A check that was wrong
+
+Seeds 20001721 and 20002497 failed `HUB_GIVES_FIRST_COPY`. In both, the hub's disk had been full minutes before, so it was rightly keeping no copy. The pause stays, as a disk at its limit would otherwise fetch and drop every zone in a loop. `Conjunction` now lets that day pass first.
