@@ -42,3 +42,10 @@ Leaving whole batches in the socket until the view comes would refuse none. But 
 | with it | 863; 3,225; 1,614 |
 
 That is no cure for an island that starts under load on cores that others use, and the spread is wide. `DnsServerTest.aLookupThatNoPeerAnswersWaitsAMomentForTheNodesOwnView` shows the rule itself.
+
+## On idle cores
+
+One run of the record's plan `timed` on c257fcb5, with eight cores beside three other labs, had no refusal without a fault. But 37% were late in its first 10 s, and a one-way cut of the leader at 8.6 s stopped updates for 4.2 s.
+Beside it, `gateways_fail_in_turn_in_a_drain` had 22% and 11% late, and one run gave no verdict. Earlier builds had 0.05 to 0.31%, alone on their machine.
+
+Two suspects were mended afterwards: the threads' ranks changed while a gateway returned, and a gateway with no view repeated its passed misses. Neither was shown to be the cause, since the generator cannot keep up on four cores.

@@ -56,3 +56,12 @@ A renewal must now pass a handshake with itself in memory. A handshake with the 
 Accepting a server's certificate from a client would also have mended the second case. But any web server's certificate for that host would then pass for a gateway's.
 
 The warning comes 30 days before the last chance to get a new certificate, by the plan. We count the first island that is in reach, and not the last, or a headquarters with one ship at sea would always warn.
+
+## What an independent check then tried
+
+It hung and slowed disks, lost packets, and paused, stopped and killed gateways, on three and on five, two faults at a time. Of 120,000 lookups none was wrong or older, and none of 5,418 tickets was lost.
+It did not try keepalived or certificates. It noted three small things, which we left:
+
+- A slow gateway fails `/healthz` for 1.7 s after the death of the leader has made it needed.
+- On an idle island a mended disk kept its gateway aside for 21 s, as the verdict waits for eight syncs.
+- A gateway whose disk hangs still calls itself the leader in its status, beside `disk-slow`.
