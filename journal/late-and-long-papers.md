@@ -26,6 +26,8 @@ A suffix that is closed for its papers is not signed over, as its next papers co
 If an operator opens the suffix first, the zone is listed far beyond the giver's sequences after all. A tail's end names the version after a gap, and a subscriber that has those records renumbers its replica and asks again.
 Such an order still publishes only the present version, as the manual says. The last giver's tail is sent if it ends in that version. An earlier giver's is not: without the papers nobody can tell it that nothing was hidden in between. Its test, with changes at both, was taken out for that reason.
 
+An independent check changed the zone first and opened the suffix afterwards, and the subscriber began at the opened version. That is the same rule: a closed suffix may have been changed to take something out. The manual now lists it among the orders that skip.
+
 ## Too many zones for a deed
 
 Every party stores a deed, so its papers end at 4 MiB: about 35,000 zones with followers, or 60,000 without.
