@@ -26,7 +26,7 @@ The figures in this table are from trials on 8884921d, in short days that steer 
 | drop every query over 17 ms old | 426,000, against 481,000 just before |
 | **ranks only during a rush, each with a limit to its patience** | Chosen. |
 
-Fixed low ranks have another cost: on a machine that is shared, any other program would starve a checkpoint. So `Rush` lowers them only from a large batch until 2 s after the last, and does nothing in a process that could not raise them again.
+Fixed low ranks have another cost: on a machine that is shared, any other program would starve a checkpoint. So `Rush` lowers them only once large batches have come for a second, until 2 s after the last, and does nothing in a process that could not raise them again.
 
 A lowered thread that Linux shows as runnable at every look has a backlog. After 0.8 s of that, the state loop has its usual rank until it is seen asleep. So it absorbs bursts, and still gets its quarter of a core in a lasting overload.
 We first meant the loops to report their own lag. But RocksDB's and the JVM's threads can only be seen from outside, and one rule now covers all.
@@ -55,3 +55,8 @@ So ranks gain about a fifth, in one day against two, and the drain keeps nearly 
 By AF_XDP the drain still lags, so those rates would not hold with the usual catch-up. No peer ran beside them.
 
 Tickets gain at some cost to held names. In `bench/floods`, once each way with one core a gateway, 90,000 new misses a second from one host left other hosts' misses a p99 of 51 ms, against 90 without ranks. Their held names' p99 rose from 17 to 24 ms.
+
+## Ranks in a stall
+
+At first one large batch began a rush, even on a gateway that was starting. With that build, three gateways of one core each that were killed in turn during a drain had 11 and 22% late, where an earlier release had under 0.4%. Those labs ran four at a time on one disk, and the build had other changes, so **the cause is not shown.**
+But [such ranks hurt a cold gateway](cold-start.md#results). With them held back for its first 4 s, five kills in turn still had one second with 17% late, about when that wait ended; a run without ranks had none over 1%. So a rush must now also have lasted a second. A gateway at a modest rate then keeps its usual ranks through a stall. That last change was not timed.

@@ -12,8 +12,12 @@ import java.util.concurrent.locks.LockSupport;
 final class WorkerScaler {
   static final long LINGER_NANOS = 100_000_000;
 
+  /** The backlog of a stall clears sooner, and other ranks would only prolong its storm. */
+  static final long RUSH_NANOS = 1_000_000_000;
+
   final List<Thread> threads = new CopyOnWriteArrayList<>();
   final Rush rush = new Rush(UdpWorker.NAME);
+  private volatile long neededSince;
   private volatile long neededUntil;
 
   WorkerScaler(long now) {
@@ -24,10 +28,20 @@ final class WorkerScaler {
   void took(int queries, long now) {
     rush.count(queries);
     if (queries >= WorkerPace.ENOUGH_QUERIES) {
+      if (now - neededUntil >= 0) {
+        neededSince = now;
+      }
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);
-      rush.note(now);
+      if (isRushed(now)) {
+        rush.note(now);
+      }
     }
+  }
+
+  /** Whether large batches have kept coming for long. */
+  boolean isRushed(long now) {
+    return now - neededUntil < 0 && now - neededSince >= RUSH_NANOS;
   }
 
   boolean needs(int place, long now) {

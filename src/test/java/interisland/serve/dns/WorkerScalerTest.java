@@ -6,6 +6,23 @@ import org.junit.jupiter.api.Test;
 
 class WorkerScalerTest {
   @Test
+  void theBacklogsOfStallsAreNoRushButASecondOfLargeBatchesIs() {
+    WorkerScaler crew = new WorkerScaler(0);
+    long now = 0;
+    for (int stall = 0; stall < 20; stall++) {
+      now += 2 * WorkerScaler.LINGER_NANOS;
+      crew.took(WorkerPace.ENOUGH_QUERIES, now);
+      assertThat(crew.isRushed(now)).isFalse();
+    }
+    for (long end = now + WorkerScaler.RUSH_NANOS; now < end; ) {
+      assertThat(crew.isRushed(now)).isFalse();
+      now += WorkerScaler.LINGER_NANOS / 2;
+      crew.took(WorkerPace.ENOUGH_QUERIES, now);
+    }
+    assertThat(crew.isRushed(now)).isTrue();
+  }
+
+  @Test
   void onlyLargeBatchesNeedMoreThanTheFirstWorker() {
     WorkerScaler crew = new WorkerScaler(0);
     crew.took(WorkerPace.ENOUGH_QUERIES - 1, 0);
