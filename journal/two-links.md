@@ -15,7 +15,9 @@ A ship had two modems, two addresses and two contacts, one of them capped at 100
 
 An echo names its link, and is answered by the same one. So both ends judge a link alike, even if only one direction has failed. It also tells a shore which link an unlisted address is on. An unknown address that sends anything else is taken only for the backup, and only while that is in use. Otherwise a wrong guess could send uncapped traffic through the dear link.
 
-Three lost echoes in a row would be too few: with a fifth of datagrams lost each way, one round in 21 would fail. Ten fail once in 27,000. A link returns after three answers in a row.
+Three lost echoes in a row would be too few: with a fifth of datagrams lost each way, one round in 21 would fail. Ten fail once in 27,000. A link returns after three answers, between which single echoes may be lost.
+
+At first the three had to come in a row, and an answer waited for the link loop's next tick. Then 10 of 2,500 simulated seeds ended with `link-down` on a link that worked. A short contact had closed before the tick, or a lossy link with few echoes in each contact never gave three in a row. An echo is now answered at once, but only once a tick, so that a replay cannot use up a cap.
 
 ## Cost
 
@@ -26,3 +28,7 @@ A plan and a config cannot change at one moment. So plain addresses serve every 
 ## Checks
 
 `TwoLinksTest` has the simulated cases, with their times, and one drawn link in six has a backup. `TwoLinksIT` runs two gateways, and lets the kernel cut and count.
+
+## An independent check
+
+On real processes, a miss that was made as the wide link failed took 60 s, as both ends must switch. The manual had said 35 s.

@@ -1,5 +1,7 @@
 package interisland.dtn.link.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.time.MissionClock;
@@ -11,6 +13,7 @@ import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +53,9 @@ public final class LinkChoice {
 
   /** The answers that have yet to leave, by their links' keys. */
   private final SortedMap<String, Frame.Echo> owed = new TreeMap<>();
+
+  /** The links that have had an answer since time last passed, which bounds what a replay costs. */
+  private final Set<String> answered = new HashSet<>();
 
   private Topology planned;
   private Set<String> leftOut = Set.of();
@@ -141,6 +147,7 @@ public final class LinkChoice {
       link.trial.answered(echo.sentAt());
     } else if (link != null) {
       owed.put(link.key(), new Frame.Echo(echo.via(), echo.sentAt(), true));
+      sendAnswers(clock.now()); // the sender has counted on the contact being open only now
     }
   }
 
@@ -149,6 +156,7 @@ public final class LinkChoice {
     if (byParty.isEmpty() && alarmed.isEmpty()) {
       return false;
     }
+    answered.clear();
     sendAnswers(now);
     byParty.values().stream().filter(its -> its.size() > 1).forEach(its -> test(its, now));
     raiseAlarms();
@@ -158,15 +166,18 @@ public final class LinkChoice {
   }
 
   private void sendAnswers(long now) {
-    owed.entrySet()
-        .removeIf(
-            each -> {
-              String party = Channel.partyOf(each.getKey());
-              return Optional.ofNullable(links(party).get(each.getValue().via()))
-                  .flatMap(link -> wayOut(link, now))
-                  .map(window -> outlet.send(window, each.getValue()))
-                  .orElse(true);
-            });
+    for (var each : List.copyOf(owed.keySet())) {
+      if (!answered.contains(each)) {
+        Frame.Echo answer = requireNonNull(owed.get(each));
+        Optional<Window> way =
+            Optional.ofNullable(links(Channel.partyOf(each)).get(answer.via()))
+                .flatMap(link -> wayOut(link, now));
+        if (way.isEmpty() || outlet.send(way.get(), answer)) {
+          owed.remove(each);
+          answered.add(each);
+        }
+      }
+    }
   }
 
   private Optional<Window> wayOut(Named link, long now) {

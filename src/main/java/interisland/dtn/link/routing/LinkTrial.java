@@ -12,7 +12,10 @@ final class LinkTrial {
   /** With a fifth of datagrams lost each way, so many in a row fail once in 27,000 times. */
   private static final int LOST_FOR_FAILURE = 10;
 
+  /** A link returns after so many answers, between which single echoes may be lost. */
   private static final int ANSWERS_FOR_RETURN = 3;
+
+  private static final int LOST_BETWEEN = 1;
 
   /** The pauses, in steps, on a link that works and on one that has failed. */
   private static final int STEPS_AT_REST = 5;
@@ -66,7 +69,7 @@ final class LinkTrial {
       failed = true;
       doubtedAt = now;
     }
-    answersInARow = lost > 0 ? 0 : answersInARow;
+    answersInARow = lost > LOST_BETWEEN ? 0 : answersInARow;
     long sparing =
         Math.max(
             needed ? 0 : IDLE_PAUSE_MS,
@@ -93,7 +96,8 @@ final class LinkTrial {
   /** A recording of an answer names an echo that is no longer awaited. */
   void answered(long echoSentAt) {
     if (unanswered.contains(echoSentAt)) {
-      answersInARow = unanswered.first() == echoSentAt ? answersInARow + 1 : 1;
+      answersInARow =
+          unanswered.headSet(echoSentAt, false).size() <= LOST_BETWEEN ? answersInARow + 1 : 1;
       unanswered.headSet(echoSentAt, true).clear();
       failed &= answersInARow < ANSWERS_FOR_RETURN;
     }
