@@ -29,3 +29,5 @@ Retention counts only a block's transactions, so the authors come on top of it.
 ## Checks
 
 `DelegatedKeysIT` runs Kea's DDNS server, and certbot against the ACME server Pebble. The simulation's side zones are written with a key for one name, which also tries another.
+
+An independent check found that a load by a token with few names could state any newer serial, and so take the serial round past outside secondaries. Such a load may now raise it by one at most.

@@ -178,6 +178,8 @@ class DelegatedKeysIT {
     String load = "/v1/admin/zones/load?zone=shop.earth.";
     assertThat(post(load, export.replace("192.0.2.1", "10.6.6.6")).status()).isEqualTo(403);
     assertThat(post(load, export.replace("86400", "60")).status()).isEqualTo(403);
+    String leap = export.replaceFirst("(SOA\\s+\\S+\\s+\\S+\\s+)\\d+", "$12000000000");
+    assertThat(post(load, leap).status()).isEqualTo(403);
     assertThat(post(load, export + "barn.farm.shop.earth. 5 TXT hay\n").status()).isEqualTo(200);
     assertThat(history()).contains("by farm from " + PRIVATE + "\n  + barn.farm");
 

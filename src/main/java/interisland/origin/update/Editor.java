@@ -32,7 +32,7 @@ public record Editor(String holder, String address, Scope scope) {
     scope.require(holder, owner, type);
   }
 
-  /** A load always states a serial, so only the rest of its SOA counts. */
+  /** A load always states a serial, so its SOA counts only if it leaps, or differs otherwise. */
   void require(Transaction transaction, @Nullable Zone recent) {
     if (scope.isAll()) {
       return;
@@ -42,6 +42,7 @@ public record Editor(String holder, String address, Scope scope) {
       for (Rr record : records) {
         if (soa == null
             || record.type() != Type.SOA
+            || Serials.isNewer(Serials.of(record), Serials.of(soa) + 1)
             || !record.equals(Serials.with(soa, Serials.of(record)))) {
           require(record.owner(), record.type());
         }
