@@ -49,3 +49,7 @@ In a simulated day of 60 sites, the last miss after the leader's death took 2.38
 A site still costs about 2.5 kB a burst, where the target leaves 3 kB for everything, checkpoints and each entry's pages included. That was not measured with 2,000 real sites.
 Nor was an update's wait. The state loop's profile is flat, at about 130 µs for a site and a message: planning 19%, sending 15%, flushing 14%, acknowledgements 9% and progress 8%.
 Planning visits every site in one task, so it is the next thing to cut for that wait.
+
+## The independent check
+
+It killed a headquarters of 18 sites four times, within 2.5 s of a burst and of misses. Every site got every serial and answer. It did not try a relay with many neighbours.

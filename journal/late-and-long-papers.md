@@ -44,3 +44,7 @@ A deed of over 60,000 zones used to lose their digests and ceilings too, and no 
 
 Sealing the kept copy again under the new key would have mended only the retired key, and not a first copy that was never made. The undoing now works on a range of hashes, and halves the range when it holds 250,000.
 It takes 16 MB instead of up to a quarter of the heap, and reads the history once more for each range.
+
+## The independent check
+
+It moved a zone there and back past absent subscribers, with 0.6 as giver, taker and subscriber, and killed the new island after a renumbering. Every serial arrived. Long papers were not tried on real processes, and the simulation draws neither late nor long ones.

@@ -144,6 +144,8 @@ A timeline of each thread showed that the jobs ran as stages, one after another,
 **All three still miss three times Knot's time.** A fresh process spends 2.4 s of CPU compiling in each. In an AXFR, one thread builds for 1.7 s, and only then do the parts take 1.1 s through the log.
 A re-signing takes 4.5 s on the state loop, and 36% of that keeps the index of expiry times. Keeping only the earliest would need a scan of the zone whenever a signer has renewed those, and was not built.
 
+An independent check added odd zones to a lone gateway, two at once too, and had it replay its log: the exports were equal. Kills in a large IXFR left no mixed zone.
+
 A re-signing wrote 3.7 times what Knot did, and 3.3 times before these changes and those to checkpoints, in one run each.
 
 A restore of 100,000 zones took 1.9 times as long as `form`. It sorted them seven times, which was 16% of its samples. It now does so twice. A quarter of the rest reads the folder that it replaces.
