@@ -60,3 +60,7 @@ Tickets gain at some cost to held names. In `bench/floods`, once each way with o
 
 At first one large batch began a rush, even on a gateway that was starting. With that build, three gateways of one core each that were killed in turn during a drain had 11 and 22% late, where an earlier release had under 0.4%. Those labs ran four at a time on one disk, and the build had other changes, so **the cause is not shown.**
 But [such ranks hurt a cold gateway](cold-start.md#results). With them held back for its first 4 s, five kills in turn still had one second with 17% late, about when that wait ended; a run without ranks had none over 1%. So a rush must now also have lasted a second. A gateway at a modest rate then keeps its usual ranks through a stall. That last change was not timed.
+
+## What an independent check tried
+
+It flooded a real island of three, with updates, a paused follower and a killed leader. No update failed, their median was 62 to 68 ms against 83 without ranks, and every thread had its usual rank afterwards. Without the right to raise a priority, nothing was lowered. The packaged service's own limit could not be set there, so **that is untried.**

@@ -65,3 +65,6 @@ A host with `attempts:1` and a dead first server fails once, and asks the longer
 | **2 s, and then as many failures as the shorter name had, each within a minute of the last** | Chosen. A resolver tries each name of its list equally often, so this needs no guess at its timeout. A host that meant the longer name loses one lookup for each that failed, and never more than 15 tries. |
 
 It replaces the rule about repeats. Entries must now live for a minute, so a new one takes the oldest of four slots, where it used to overwrite whatever was in its one. The test of slow hosts now makes every try of both names, at waits of 1 to 50 s.
+
+An independent check found a cost in ordinary use. A name such as `www.shop.earth` is often an alias of `www.shop.earth.cdn.earth`. Unbound's retries in a short outage took the count to 15, and it then asked for the target by name: four lookups failed over 24 s, after the name had come.
+Forgetting a failure once its name is answered would cost every lookup a read of the table, and would let through a slow host that is still on its way. So an answer that leads to such a target cancels the tries of that one pair.

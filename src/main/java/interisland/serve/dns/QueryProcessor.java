@@ -58,8 +58,14 @@ final class QueryProcessor {
     boolean written = write(query, view, now, true);
     if (written && rcode(responder.bytes()) == Rcode.SERVFAIL) {
       searchLists.failed(query, host.get());
+    } else if (view != null && isAnswered() && responder.longerTarget() != 0) {
+      searchLists.led(query, responder.longerTarget(), host.get());
     }
     return written;
+  }
+
+  private boolean isAnswered() {
+    return outcome == Responder.Outcome.ANSWERED || outcome == Responder.Outcome.STALE;
   }
 
   static int rcode(byte[] reply) {

@@ -44,6 +44,23 @@ final class SearchLists {
   }
 
   /**
+   * Notes that a host is being told that this name is an alias of a longer one, with that hash. A
+   * cache then asks for the target, and means it, so it owes no more tries.
+   */
+  void led(Query query, long target, Host host) {
+    long shorter = host.hash(query.hash());
+    if (find(shorter) != 0) {
+      long pair = pair(shorter, target, host);
+      int now = millis();
+      entries.set(slotFor(pair, now), entry(pair, MOST_TRIES, now));
+    }
+  }
+
+  private static long pair(long shorter, long longerName, Host host) {
+    return host.hash(shorter + longerName);
+  }
+
+  /**
    * Whether a search list may have made this name from one of two labels or more that has failed
    * for this host.
    */
@@ -65,7 +82,7 @@ final class SearchLists {
           if (failure == 0) {
             return false;
           }
-          long pair = host.hash(shorter + query.hash());
+          long pair = pair(shorter, query.hash(), host);
           long withheld = find(pair);
           long since = age(failure, now);
           long waited = Math.min(since, age(withheld, now));

@@ -181,6 +181,14 @@ public final class Responder {
         "this name begins with one that has just failed, so a search list may have made it; ask again later");
   }
 
+  /**
+   * After an answer, the hash of the asked name's target, if it is an alias whose target begins
+   * with it. Otherwise 0.
+   */
+  public long longerTarget() {
+    return walk.longerTarget();
+  }
+
   /** The name that is not held, after a miss. */
   public Name missing() {
     return walk.last().toName();

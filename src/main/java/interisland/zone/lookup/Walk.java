@@ -285,6 +285,16 @@ final class Walk {
     return count > 1;
   }
 
+  /** See {@link Responder#longerTarget}. */
+  long longerTarget() {
+    int labelBytes = first.length - 1;
+    return count > 1
+            && links[1].length > first.length
+            && Arrays.equals(first.name, 0, labelBytes, links[1].name, 0, labelBytes)
+        ? links[1].hash
+        : 0;
+  }
+
   List<Name> chain() {
     return Arrays.stream(links, 0, count).map(ChainStep::toName).toList();
   }

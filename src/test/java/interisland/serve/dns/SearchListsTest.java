@@ -61,6 +61,24 @@ class SearchListsTest {
   }
 
   @Test
+  void aCacheGetsTheTargetThatAnAliasHasLedItTo() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      InetSocketAddress node = island.nodes.getFirst().address();
+      island.nodes.getFirst().fence.publish(withWildcard(island));
+      for (int i = 0; i < 15; i++) {
+        assertThat(rcode(node, "www.luna.")).isEqualTo(Rcode.SERVFAIL);
+      }
+      View held = island.withLuna("www.luna. 60 CNAME www.luna.apps.earth.");
+      island.nodes.getFirst().fence.publish(held);
+      Thread.sleep(2100);
+
+      assertThat(rcode(node, "www.luna.")).isEqualTo(Rcode.NOERROR);
+      assertThat(rcode(node, "www.luna.apps.earth.")).isEqualTo(Rcode.NOERROR);
+      assertThat(rcode(node, "www.luna.old.earth.")).isEqualTo(Rcode.SERVFAIL);
+    }
+  }
+
+  @Test
   void aFailureCountsForTwoSecondsAndForItsOwnHost() {
     lists.failed(parsed("mail.luna."), HOST);
     lists.failed(parsed("shop."), HOST);
