@@ -91,3 +91,7 @@ A survivor in a drain of 63,000 edits a second, with 4,800 misses, took 76% of a
 | judging and replying | 6.5 |
 | folds and requests | 5 |
 | checkpoints | 5 |
+
+## What an independent check tried
+
+It sent 6,000 misses from 200 addresses to three gateways, and killed the leader midway. Each had one ticket, repeats got the same, and 2,000 sampled answers were right. It did not try an overload, or a drain that yields.

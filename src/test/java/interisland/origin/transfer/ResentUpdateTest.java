@@ -426,7 +426,7 @@ class ResentUpdateTest {
   private List<Page.Row> rows() {
     List<Page.Row> rows = new ArrayList<>();
     Page.walk(state.store(), new byte[] {(byte) Keyspace.UPDATE.code()}, rows::add);
-    rows.removeIf(row -> row.key()[1] >= 7); // LastChangesTest sees to these
+    rows.removeIf(row -> row.key()[1] == 7 || row.key()[1] == 8); // LastChangesTest sees to these
     return rows;
   }
 
