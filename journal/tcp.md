@@ -57,3 +57,5 @@ An agent that requires TLS could not be used. `[link_tls]` now offers it as RFC 
 The certificate of `[http_tls]` was not reused: it is for hosts, a relay has none, and an agency's authority signs these. Java's own check of a chain refuses the RFC's profile, whose only purpose may be bundle security, so the chain is checked without that step. A node ID is not demanded of a certificate, since no bundle is believed for the connection that it came by.
 
 `TcpclTlsTest` has OpenSSL as the peer. No real agent's TLS has been tried.
+
+An independent check of TLS found that `cannot-send` said only "Broken pipe" when a certificate was refused: in TLS 1.3 the client learns of that after its handshake, and the close can come first. A failure just after a peer has offered TLS now names TLS.

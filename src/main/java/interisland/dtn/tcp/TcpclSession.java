@@ -8,9 +8,11 @@ import interisland.dtn.link.wire.Overhead;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -121,8 +124,7 @@ final class TcpclSession extends Session {
 
   /** The end that has dialled speaks first, in both steps. */
   @Override
-  DataInputStream begin(DataInputStream plain) throws IOException {
-    DataInputStream in = plain;
+  DataInputStream begin(DataInputStream in) throws IOException {
     ByteWriter header = new ByteWriter().u32(MAGIC).u8(VERSION).u8(tls == null ? 0 : CAN_TLS);
     if (dialled) {
       writeNow(header);
@@ -138,6 +140,20 @@ final class TcpclSession extends Session {
     if (version != VERSION) {
       throw refusal(TERM_VERSION_MISMATCH, "it speaks version " + version + " of TCPCL, and not 4");
     }
+    try {
+      return negotiate(in, canTls);
+    } catch (SocketException | SSLException | EOFException e) {
+      // A peer that refuses may close before we have read why.
+      if (!canTls) {
+        throw e;
+      }
+      String hint = tls == null ? "it may require TLS" : "TLS failed; check both certificates";
+      throw new IOException(hint + " (" + e + ")", e);
+    }
+  }
+
+  private DataInputStream negotiate(DataInputStream plain, boolean canTls) throws IOException {
+    DataInputStream in = plain;
     SSLSocket over = null;
     if (tls != null && canTls) {
       charge(LinkTls.HEAP_BYTES);

@@ -117,6 +117,26 @@ class TcpclTlsTest {
     rig.dial().say(TcpRig.HEADER).hear("64746e210401" + "050004").isClosed();
   }
 
+  @Test
+  void theAlarmNamesTlsIfAPeerThatOffersItCloses() {
+    secure(false);
+    int port = FreePorts.next();
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    rig.layer.use(Map.of(TcpRig.PEER, List.of(new TcpAddress(Protocol.TCPCL, address))));
+    String closer =
+        """
+        import socket, sys
+        server = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+        for _ in range(4):
+            with server.accept()[0] as plain:
+                plain.recv(6, socket.MSG_WAITALL)
+                plain.sendall(b"dtn!\\4\\1")
+        """;
+    Shell.run("python3", "-c", closer, port).ok();
+
+    eventually(() -> assertThat(rig.alarms.active().toString()).contains("TLS failed"));
+  }
+
   private void secure(boolean required) {
     rig.layer.secureWith(
         Optional.of(
