@@ -47,6 +47,8 @@ In seed 515 the halves of large packets passed, and so vouched for a middling on
 Seed 820200 drew a small path to a far relay whose plan had run out. Only a near neighbour is invited to answer outside its plan, so nothing could be learnt, and the new plan never fitted.
 Half of the notices to a silent neighbour now go at a size drawn at random. Sending all at 256 bytes would need eight datagrams in a row to pass, and a fixed cycle could keep in step with the plan's pieces.
 
+One case is left. Simulated seed 20002155 drew a path of 721 bytes with 22% loss in bursts, and fades. Two losses in a row then pass for a small path, and the probes that take a step back grow rare. The hop ended at 256 bytes with half its packets lost, and a ticket was late. `RealLinkTest` shows the smallest size in 28 minutes of 120, and is expected to fail.
+
 ## Both at once
 
 Seed 820079 drew a path of 659 bytes, on a modem with 55% of the plan's rate. A full modem then drops a fragment of nearly every bundle. Hardly a packet was reported, so there was nothing to find the rate from, and 3% of what left arrived.

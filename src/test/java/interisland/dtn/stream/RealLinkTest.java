@@ -231,6 +231,19 @@ class RealLinkTest {
     assertThat(hop().bitsPerSecond()).as("short-contacts-hide-a-lower-rate").isLessThan(20_000);
   }
 
+  @Test
+  @KnownBug("loss-passes-for-a-small-path")
+  void aLossyLinkSeldomGoesBelowTheSizeOfItsPath() {
+    open(21_900, 420, loss(0.3, 5).through(new Modem(12_200, 721)));
+    a.write("b", Channel.DELTA, 500, 20_000);
+    int tooSmall = 0;
+    for (int minute = 0; minute < 120; minute++) {
+      space.run(MINUTE);
+      tooSmall += hop().datagramBytes() < 548 ? 1 : 0;
+    }
+    assertThat(tooSmall).as("loss-passes-for-a-small-path").isLessThan(12);
+  }
+
   private void open(long rate, long delayMs, Noise noise) {
     space.link("a", "b", ALWAYS, rate, delayMs, noise).publish();
     a = new Island(space, "a");
