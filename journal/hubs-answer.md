@@ -38,6 +38,7 @@ After its own restore an outpost may have shown later serials than its hub has. 
 
 `HubAnswersTest` has each case. The simulation uses hubs in every seed, with P7 counted by term. It once failed `RELATED_IS_BOUNDED`, with 72 names where 65 were allowed. The check counted only names that an island had asked for, and a hub also follows its outposts' related names. It now counts those too, one each.
 Seed 14005037 found that a hub whose fast clock was set back told its outpost an age that was 19 hours too small. It now takes the longer of mission time and elapsed time, as feeds do.
+An independent trial found that outposts marked a zone stale for up to a minute after its bound was cut to seconds. They read the bound in the zone list, and a hub with the whole zone noticed it only at its next heartbeat. It now hears `BoundChanged`.
 `hubs_beside_0_6` runs a hub, and then an origin, of 0.6.
 
 The prototype's seed 172 never cleared `misses-unanswered`. It could not be traced, since the simulation's draws have changed and the prototype was not kept as code to build on.

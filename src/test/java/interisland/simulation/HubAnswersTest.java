@@ -95,6 +95,17 @@ class HubAnswersTest {
   }
 
   @Test
+  void aShorterBoundQuickensTheHubsHeartbeatsAtOnce() {
+    start(true, true);
+    fetch("rover", "www.med.earth.");
+
+    order("earth", new OwnZoneCommand.SetBound(Name.of("med.earth."), 20 * SECOND));
+
+    BooleanSupplier stale = () -> look("rover", "www.med.earth.").zones().getFirst().stale();
+    assertThat(world.runUntil(stale, 2 * MINUTE)).isFalse();
+  }
+
+  @Test
   void aNameCrossesTheLongLinkOnceAndStaysCurrent() {
     start(true, true);
     List<String> names = IntStream.range(0, 40).mapToObj(i -> i + ".cdn.library.earth.").toList();

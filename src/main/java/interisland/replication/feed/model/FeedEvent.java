@@ -9,6 +9,9 @@ public sealed interface FeedEvent {
   /** The zone was added, removed or emptied, became whole or partial, or may be shown again. */
   record ZoneChanged(Name apex) implements FeedEvent {}
 
+  /** The origin's list has given a replica another staleness bound. */
+  record BoundChanged(Name apex) implements FeedEvent {}
+
   /** These whole replicas are about to turn partial together, and may keep names. */
   record TurningPartial(List<Name> apexes) implements FeedEvent {}
 

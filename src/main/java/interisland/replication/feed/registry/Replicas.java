@@ -444,6 +444,9 @@ public final class Replicas {
     if (bound != zone.info().staleAfterMs() || confirmedAt != zone.info().confirmedAt()) {
       context.editor().setInfo(listing.apex(), new ZoneInfo(feed.origin, bound, confirmedAt));
     }
+    if (bound != zone.info().staleAfterMs()) {
+      events.tell(new FeedEvent.BoundChanged(listing.apex()));
+    }
     if (withheld != zone.info().behind()) {
       context.editor().withhold(listing.apex(), Behind.FEED, withheld);
       events.zoneChanged(listing.apex());
