@@ -71,6 +71,7 @@ final class Carrying implements Story {
     List<File> come = files.stream().filter(file -> file.arrival <= zones.world.now()).toList();
     if (!come.isEmpty()) {
       File file = zones.random.nextBoolean() ? come.getLast() : zones.pick(come);
+      zones.world.space.deliverFile(file.reader.name());
       try {
         var parts = new PacketFile.Reader(new ByteArrayInputStream(file.bytes));
         zones.desk(file.reader).ifPresent(desk -> takePart(desk, parts));

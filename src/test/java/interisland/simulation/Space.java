@@ -135,7 +135,7 @@ public final class Space {
     };
   }
 
-  /** The mission time at which a datagram last reached a party. */
+  /** The mission time at which a file or a datagram last reached a party. */
   long lastArrival(String party) {
     return lastArrival.getOrDefault(party, World.START);
   }
@@ -143,6 +143,10 @@ public final class Space {
   /** The mission time at which a file, or a datagram on a link that was up, last left a party. */
   long lastDeparture(String party) {
     return lastDeparture.getOrDefault(party, World.START);
+  }
+
+  void deliverFile(String party) {
+    lastArrival.put(party, world.now());
   }
 
   /** Notes that a file leaves a party. Returns a time of arrival that beats no path's light. */
