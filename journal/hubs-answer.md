@@ -45,6 +45,7 @@ The prototype's seed 172 never cleared `misses-unanswered`. It could not be trac
 
 ## What is left
 
+- No check bounds the number of terms, so a source that flaps would pass P7.
 - `expected_at` assumes the whole trip, as the outpost does not know what its hub holds. So `wait_for_reply_s` holds no query for a hub's answer.
 - A zone of which a new hub lacks a held name takes no new names until the origin is reached.
 - A related name that the origin never sends leaves a row of some 60 bytes at the hub, until that name comes.

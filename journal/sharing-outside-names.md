@@ -35,3 +35,4 @@ The outposts gain mostly from [their hub](hubs-answer.md). None of 247,513 answe
 ## What is left
 
 After a change of source, the held names are asked for again, and so count as used once.
+An independent trial found that `names drop` counts a pushed name as dropped, though it stays.
