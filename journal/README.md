@@ -243,6 +243,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [checks-of-0.7](checks-of-0.7.md) | fresh seeds, scripts and changed checks after the mends of version 0.7 |
+| [rate-of-0.7](rate-of-0.7.md) | the harness that undid the pinning, and whole days of 0.6, 0.7 and the peers |
+| [truthful-dashboard](truthful-dashboard.md) | which heartbeat ends an outage, and when a quiet site is behind |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the worst day beside its limit, and what the gateways do meanwhile |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |

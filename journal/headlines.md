@@ -16,6 +16,7 @@ A waiting lab idles on spare cores for up to ten minutes. Whether that changes i
 
 ## The result
 
+- These days lost the workers' pinning, by a fault of the harness: [the rate of 0.7](rate-of-0.7.md) has the corrected figures.
 - We hold 214,000 a second, **1.4 times** NSD's 153,000. The target was 2.6. Knot passed no rate three times: 170,000 passed twice and failed once, and nothing lower was tried on that guest.
 - **No gain in rate over 0.4 (c1116320) is shown.** Both passed 214,000, passed 235,000 once in two, and failed 259,000.
 - Catch-up fell from 68 to 47 s, an edit's writes to a third, and its CPU by about 30%. Memory rose by 7 to 26 MiB.
