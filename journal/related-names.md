@@ -39,3 +39,9 @@ A watch stores its *root*, the name that was asked for. The count has a row only
 ## Tests
 
 `RelatedNamesTest`, and the story `Mailing` in the simulation, with `RELATED_IS_BOUNDED` and `JOB_TAKES_ONE_TRIP`. Every modelled zone's apex has MX records too, so related names are judged by all the promises.
+
+## An independent check
+
+It tried pins and related names behind a hub, into a hidden zone, and with a real 0.6 on either side, and found no defect. It did not try moves, restores or caps, and did not read the packing or the state off the heap.
+
+Seed 20101209 broke `RELATED_IS_BOUNDED`, and the check was wrong. A hub gave up a whole copy and kept a pinned name, for which no request had ever left. Such a name now counts as one request.

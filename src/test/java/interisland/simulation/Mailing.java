@@ -32,6 +32,7 @@ final class Mailing implements Story {
   private final Site home;
   private final Name apex;
   private final Map<Site, Set<Name>> everHeld = new HashMap<>();
+  private final Set<Site> onceWhole = new HashSet<>();
   private boolean judged;
 
   Mailing(SideZones zones, Requests requests, boolean rationed) {
@@ -117,16 +118,26 @@ final class Mailing implements Story {
             machine.isUp() ? machine.gateway().island().state().view().zones().get(apex) : null;
         if (zone != null && !zone.whole()) {
           zone.names().forEach(held::add);
+        } else if (zone != null) {
+          onceWhole.add(site);
         }
       }
       long allowed =
-          requests.sentBy(site.name(), apex) * (1 + Related.DEFAULT_ALLOWANCE)
+          (requests.sentBy(site.name(), apex) + askedOfOwnCopy(site))
+                  * (1 + Related.DEFAULT_ALLOWANCE)
               + requests.followedBy(site.name(), apex);
       zones.referee.require(
           held.size() <= allowed,
           Invariant.RELATED_IS_BOUNDED,
           () -> site.name() + " was sent " + held.size() + " names, and allowed " + allowed);
     }
+  }
+
+  /** A hub that gives up a whole copy keeps what was asked of it, though no request has left. */
+  private long askedOfOwnCopy(Site site) {
+    return Stream.of("_1", "sos")
+        .filter(root -> onceWhole.contains(site) && requests.sentBy(site.name(), name(root)) == 0)
+        .count();
   }
 
   private String anyNode() {
