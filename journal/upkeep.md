@@ -33,3 +33,7 @@ Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs,
 | Name a changed item by its tag. | It would save ten bytes more. But the asker may have the name only in a staged section, and a wrong guess costs a whole resend. |
 | Report only names that have been seen to change. | A steady name's first change would come up to twelve hours late. |
 | Less repair for what no host waits for. | This is the factor of twenty that is left. But changes share an ordered stream with answers, so a lost change holds up the next answer, and a cut would cost it a round trip. Upkeep would need a stream of its own, with seals that span both. |
+
+## Seeds that stay stale
+
+In seeds 20101168, 20101267 and 20101442 a zone stays stale while daily caps bind. With the caps lifted on the fifth day, each converges and passes every check. In 20101300 a lossy link has a third of its planned rate, and a heartbeat is still queued at the end. None was traced further, so whether upkeep or related names add to them is not known.
