@@ -48,3 +48,7 @@ It takes 16 MB instead of up to a quarter of the heap, and reads the history onc
 ## The independent check
 
 It moved a zone there and back past absent subscribers, with 0.6 as giver, taker and subscriber, and killed the new island after a renumbering. Every serial arrived. Long papers were not tried on real processes, and the simulation draws neither late nor long ones.
+
+## A tail that was given up too soon
+
+Seed 20100033 then skipped 30 serials. A subscriber's first copy was still on a slow link when the origin asked whether its tail was needed. It had no replica, and said no. It now keeps silent until it has the list that tells of that tail.

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.Transport;
 import interisland.origin.serial.Leaps;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -153,6 +155,32 @@ class OddMovesTest extends AbsentSubscriber {
     assertThat(luna.suffixes.isClosed(APEX)).isFalse();
     assertMarsGetsEverySerial(luna);
     assertThat(rows(luna, FeedTable.LONG_PAPERS)).isEmpty();
+  }
+
+  @Test
+  void aTailIsKeptForASubscriberWhoseFirstCopyIsOnItsWay() {
+    sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
+    earth = sea.found("earth");
+    luna = sea.found("luna");
+    mars = sea.found("mars", FARM);
+    sea.network.lost = AbsentSubscriber::isBulk;
+    earth.add(FARM, 30_000);
+    sea.run(70_000);
+    assertThat(mars.zone(FARM).whole()).isFalse();
+    sea.network.sent.clear();
+    var kept = new Control.Keeping(List.of(Control.Place.inTail(APEX, 5)));
+
+    earth.replica.entry(
+        () ->
+            earth.transport.send(
+                "mars", Transport.Channel.CONTROL, new Control("earth", 0, kept).encode()));
+    sea.run(5000);
+
+    assertThat(sea.network.sent)
+        .filteredOn(sent -> sent.channel() == Transport.Channel.CONTROL)
+        .map(sent -> Control.decode(sent.bytes()).body())
+        .contains(kept)
+        .noneMatch(Control.Unneeded.class::isInstance);
   }
 
   private void restoreLuna() {

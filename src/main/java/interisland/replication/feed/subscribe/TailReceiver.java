@@ -249,9 +249,13 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     if (place.id() == Control.Place.UNLISTED) {
       Zone zone = context.zone(apex); // it may still be an earlier origin's
       Feed from = registry.peek(origin);
-      return zone != null
-          && zone.whole()
-          && !zone.info().origin().equals(context.island())
+      if (zone == null || !zone.whole()) {
+        // Until the list that tells of the tail has come, a first copy may be on its way.
+        return from != null
+            && from.wants(apex)
+            && !from.heartbeat.resumptions().tails().containsKey(apex);
+      }
+      return !zone.info().origin().equals(context.island())
           && (zone.head().sequence() < place.sequence()
               || (from != null && from.forks.draining().contains(apex)));
     }
