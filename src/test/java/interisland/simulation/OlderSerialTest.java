@@ -60,6 +60,8 @@ class OlderSerialTest {
     for (String other : List.of("luna", "ceres", "vesta", "tharsis")) {
       blueprint.link("earth", other, Hours.ALWAYS, 64_000, 1000, Noise.NONE);
     }
+    // Tharsis asks Vesta itself. As its hub, Earth would keep an older serial from it.
+    blueprint.link("vesta", "tharsis", Hours.ALWAYS, 64_000, 1000, Noise.NONE);
     return blueprint;
   }
 
