@@ -21,6 +21,29 @@ Several other seeds have failed under caps since these mends, and whether that i
 
 The last row is 1,500 seeds, and each of the two before it found a loss in a move. So it does not show that none is left.
 
+### After the features
+
+Hubs that answer, related names, two links, carried files and checkpoints by change then came within an hour, each tried on a few dozen seeds. Large campaigns showed what those had missed.
+
+| commit | seeds | failed | of what kind |
+|---|---|---|---|
+| c257fcb5 | 2,500 from 20000000 | 40 | 20 from stories that dropped a contact's link, 11 from a second link that never came back, a hub's crash, and slow or full links |
+| 025ccebb | about 1,600 from 20100000 | 40 | the first two kinds again, 9 from a check of staleness that knew no carried files, a skip in a move, a moving zone that was refused, and zones that stayed stale |
+| ffee0820 | over 2,000 from 20200000 | 12 of those | below |
+
+The link, the crash and the skip of 20100033 were mended. The refusal of 20101443 is untraced, and is a known issue.
+
+| seeds at ffee0820 | what failed |
+|---|---|
+| 20201250 | a subscriber skipped serials in a move. It does not with dc03e502, but that run differs, so one cause is not proved |
+| 20200563, 20200948, 20202024 | a move did not finish in time; untraced |
+| 20201042, 20201467, 20201568, 20202054 | a replica did not catch up in time, some under a daily cap; untraced |
+| 20201494, 20201502 | a shared name was not sent in time; untraced |
+| 20200943 | the check of related names, whose count at a hub was mended for a like seed |
+| 20200195 | the simulation's last comparison read a file that it had damaged, and that the gateway had not read yet |
+
+That is three times the share of failures at 35c3a8b9. The simulation draws more, but the new code is not ruled out.
+
 ## The scripts
 
 At 8f0ecb7b, on a machine at a load of 85, 536 of 544 scripts of mended bugs passed.
@@ -33,6 +56,7 @@ At 8f0ecb7b, on a machine at a load of 85, 536 of 544 scripts of mended bugs pas
 | `site_added_while_joins_are_awaited_ousts_another` | its set-up did not see a new site's name, before any restore. A longer wait was tried, and it failed so again on busy cores. The cause is not known |
 
 At 35c3a8b9 the 112 scripts about moves, hubs and this version's mends ran again. All passed but that last one.
+At 74f1fee5, which has the same product, all 220 scripts of `checks/mended` passed, that one too.
 
 ## Checks that became looser
 
@@ -43,5 +67,10 @@ At 35c3a8b9 the 112 scripts about moves, hubs and this version's mends ran again
 | `ZoneModel`, `SideZones` | accept a bounded leap, and supersede after a refused `zone add` | a returning zone and a new origin now leap |
 | `move_keeps_history_for_bystanders`; `--old-ship` of another script | lost their island at 0.5 | such an island is now a blackout |
 | `RealLinkTest`, in an expected failure | sends 30 messages, in place of 36 | at 36 it sat on its limit, and passed by chance |
-| `MovedSerials`, which is new | excuses some skips after a restore | a known issue |
 | `CarriedReplicaTest`, which is new | one case expects an alarm and `refill`, where it first expected no order | a subscriber with a gap now waits for a giver that is off, and does not skip |
+| `LargeZoneFilesTest` | allows more files | a large zone is saved by ranges and changes |
+| `SearchListsTest`, in one case | the wildcard is back within 60 s, in place of 5 | it is withheld for as many tries as the shorter name failed |
+| `overload_makes_every_ticket_late` | finds the capacity from two addresses | refusals had counted as capacity. A lower capacity makes it easier |
+| `late_member_is_no_spare` | has an easier control | a new folder now waits for every member |
+| `Mailing`, `Requests` | allow a hub the names that it follows, and a request in each term | hubs answer. Nothing bounds the number of terms |
+| `UnknownSitesTest`, in one case | no longer publishes without `--no-wait` | a restored headquarters awaits every site |
