@@ -34,6 +34,8 @@ public record Federation(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt) {
   public static final long MAX_VERSION = 1L << 53;
 
+  private static final String RETIRED = "retired-";
+
   /** A stored federation leaves out its titles if it has none. */
   public Federation {
     titles = Objects.requireNonNullElse(titles, List.of());
@@ -61,6 +63,19 @@ public record Federation(
 
   public long version(String subject) {
     return versions.getOrDefault(subject, 0L);
+  }
+
+  /** How the subject begins that marks a removed party's number. Its name follows. */
+  public static String retiredPrefix(long number) {
+    return RETIRED + number + " ";
+  }
+
+  /** The {@link #retiredPrefix} of each removed party. */
+  public Set<String> retiredPrefixes() {
+    return versions.keySet().stream()
+        .filter(subject -> subject.startsWith(RETIRED))
+        .map(subject -> subject.substring(0, subject.indexOf(' ') + 1))
+        .collect(Collectors.toSet());
   }
 
   /** If no island is marked as an authority, the one with the lowest number becomes one. */

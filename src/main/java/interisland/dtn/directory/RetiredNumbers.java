@@ -1,5 +1,7 @@
 package interisland.dtn.directory;
 
+import static interisland.federation.Federation.retiredPrefix;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -31,9 +33,9 @@ final class RetiredNumbers {
   static void follow(Map<String, Long> versions, Statement.Terms terms, @Nullable Party old) {
     Party party = terms.party();
     if (party != null) {
-      versions.remove(prefix(party.number()) + party.name());
+      versions.remove(retiredPrefix(party.number()) + party.name());
     } else if (old != null) {
-      versions.put(prefix(old.number()) + old.name(), 0L);
+      versions.put(retiredPrefix(old.number()) + old.name(), 0L);
     }
   }
 
@@ -49,7 +51,7 @@ final class RetiredNumbers {
 
   /** Refuses a new entry with a retired number, unless that may be its party's own. */
   static void requireFree(Store store, Federation federation, Party entry) {
-    String prefix = prefix(entry.number());
+    String prefix = retiredPrefix(entry.number());
     boolean returns = Statement.Terms.of(entry).versionIn(federation) > 0;
     if (federation.party(entry.name()) == null
         && subjects(store, federation)
@@ -70,11 +72,11 @@ final class RetiredNumbers {
   static long firstFree(Store store, Federation federation) {
     Set<String> taken =
         Stream.concat(
-                federation.parties().stream().map(party -> prefix(party.number())),
+                federation.parties().stream().map(party -> retiredPrefix(party.number())),
                 subjects(store, federation).map(it -> it.substring(0, it.indexOf(' ') + 1)))
             .collect(Collectors.toSet());
     return LongStream.rangeClosed(ForgottenJoins.firstNumber(store), Party.MAX_NUMBER)
-        .filter(number -> !taken.contains(prefix(number)))
+        .filter(number -> !taken.contains(retiredPrefix(number)))
         .findFirst()
         .orElseThrow();
   }
@@ -89,13 +91,9 @@ final class RetiredNumbers {
         ROWS,
         (key, _) -> {
           long number = new ByteReader(Arrays.copyOfRange(key, ROWS.length, key.length)).u64();
-          marks.put(prefix(number) + UNNAMED, 0L);
+          marks.put(retiredPrefix(number) + UNNAMED, 0L);
           return true;
         });
     return marks;
-  }
-
-  private static String prefix(long number) {
-    return "retired-" + number + " ";
   }
 }

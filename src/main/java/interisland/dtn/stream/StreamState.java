@@ -245,12 +245,15 @@ final class StreamState {
     Topology known = topology.get();
     String from = known.name(packet.source()).orElse(null);
     if (from == null) {
-      replica
-          .alarms()
-          .raise(
-              AlarmKind.UNKNOWN_PARTY,
-              "post",
-              "node " + packet.source() + " writes, but is not in the federation");
+      // If a removed party goes on sending, its neighbour raises bad-bundles.
+      if (!known.wasRemoved(packet.source())) {
+        replica
+            .alarms()
+            .raise(
+                AlarmKind.UNKNOWN_PARTY,
+                "post",
+                "node " + packet.source() + " writes, but is not in the federation");
+      }
       return;
     }
     byte[] plain = known.keyring().open(from, StreamFrame.context(), packet.sealed()).orElse(null);

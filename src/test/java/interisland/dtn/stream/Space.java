@@ -100,6 +100,7 @@ final class Space {
   private final Map<String, Direction> directions = new TreeMap<>();
   private final Map<String, Consumer<byte[]>> receivers = new TreeMap<>();
   private final Map<String, Runnable> planListeners = new TreeMap<>();
+  private final Map<String, Long> versions = new TreeMap<>();
   private long skipped;
 
   Space(long seed, double speed) {
@@ -167,10 +168,24 @@ final class Space {
 
   /** Tells every party of the parties and contacts so far. */
   Space publish() {
-    federation = new Federation(List.copyOf(parties), List.copyOf(contacts));
+    federation = new Federation(List.copyOf(parties), List.copyOf(contacts), Map.copyOf(versions));
     routes = new Routes(contacts);
     planListeners.values().forEach(Runnable::run);
     return this;
+  }
+
+  /** Tells every other party that one has been removed. */
+  void remove(String name) {
+    versions.put(Federation.retiredPrefix(federation.party(name).number()) + name, 0L);
+    forget(name);
+  }
+
+  /** Gives every other party a federation in which this one has never been. */
+  void forget(String name) {
+    parties.removeIf(party -> party.name().equals(name));
+    contacts.removeIf(contact -> contact.from().equals(name) || contact.to().equals(name));
+    planListeners.remove(name);
+    publish();
   }
 
   Keyring keyring(String self) {

@@ -103,10 +103,12 @@ public final class Transit {
     String destination =
         topology.name(number).filter(name -> !name.equals(topology.self())).orElse(null);
     if (destination == null) {
-      undeliverable.raise(
-          neighbour,
-          "it sends packets for node " + number + ", which is no island known here",
-          clock.now());
+      if (!topology.wasRemoved(number)) {
+        undeliverable.raise(
+            neighbour,
+            "it sends packets for node " + number + ", which is no island known here",
+            clock.now());
+      }
       return false;
     }
     if (hops >= Packet.MAX_HOPS) {

@@ -12,6 +12,7 @@ import interisland.federation.trust.Keyring;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The federation as one party sees it: who is who, the keys, and the plan. Immutable. */
 public final class Topology {
@@ -21,6 +22,7 @@ public final class Topology {
   private final long edition;
   private final Map<String, Party> byName = new HashMap<>();
   private final Map<Long, Party> byNumber = new HashMap<>();
+  private final Set<String> retired;
   private final Custodians custodians;
 
   public Topology(Federation federation, Routes routes, Keyring keyring) {
@@ -32,6 +34,7 @@ public final class Topology {
       byName.put(party.name(), party);
       byNumber.put(party.number(), party);
     }
+    retired = federation.retiredPrefixes();
     custodians = new Custodians(federation, routes);
   }
 
@@ -82,6 +85,11 @@ public final class Topology {
 
   public Optional<String> name(long number) {
     return Optional.ofNullable(byNumber.get(number)).map(Party::name);
+  }
+
+  /** Whether that was the number of a removed party, whose packets may still be under way. */
+  public boolean wasRemoved(long number) {
+    return retired.contains(Federation.retiredPrefix(number));
   }
 
   /** The first party on a route that is not just an agent. */
