@@ -31,7 +31,7 @@ Hubs that answer, related names, two links, carried files and checkpoints by cha
 | 025ccebb | about 1,600 from 20100000 | 40 | the first two kinds again, 9 from a check of staleness that knew no carried files, a skip in a move, a moving zone that was refused, and zones that stayed stale |
 | ffee0820 | over 2,000 from 20200000 | 12 of those | below |
 
-The link, the crash and the skip of 20100033 were mended. The refusal of 20101443 is untraced, and is a known issue.
+The link, the crash and the skip of 20100033 were mended. So was [the refusal of 20101443](bugs/reply-overtakes-two-lists.md).
 
 | seeds at ffee0820 | what failed |
 |---|---|

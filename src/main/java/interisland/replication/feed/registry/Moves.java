@@ -80,6 +80,7 @@ public final class Moves {
       }
     }
     dropUnlisted(replicas);
+    registry.takeAll().forEach(new Remnants(context, replicas)::reinstate);
     // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
     for (Feed feed : registry.takeAll()) {
       List<Listing> listings = feed.catalog.all();

@@ -222,8 +222,39 @@ public record Remnants(Context context, Replicas replicas) {
     return feed.remnants.review(
         (apex, heir) -> {
           Zone zone = replica(feed, apex);
+          if (zone == null) {
+            return awaitsListedDeed(feed, apex, heir) ? heir : null;
+          }
           // Names are held until a reply drops them.
-          return zone == null ? null : zone.size() > 0 ? heir : awaited(feed, apex, heir);
+          return zone.size() > 0 ? heir : awaited(feed, apex, heir);
+        });
+  }
+
+  /**
+   * Whether the list is from before its origin had the deed, and before a reply told of the zone.
+   * Such a list ends the replica, but the next one may still be older than the zone.
+   */
+  private boolean awaitsListedDeed(Feed feed, Name apex, Heir heir) {
+    return feed.origin.equals(context.directory().federation().holder(apex))
+        && !replicas.isEntitled(feed, apex)
+        && awaitsLaterList(feed, apex, heir);
+  }
+
+  private boolean awaitsLaterList(Feed feed, Name apex, Heir heir) {
+    return heir.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)
+        && !isListedSinceArrival(feed, apex);
+  }
+
+  /** Gives an empty replica back to each remnant that has {@linkplain #awaitsListedDeed waited}. */
+  void reinstate(Feed feed) {
+    feed.remnants.forEach(
+        (apex, heir) -> {
+          if (feed.catalog.get(apex) == null
+              && isFree(feed, apex)
+              && awaitsLaterList(feed, apex, heir)) {
+            Listing.Shape empty = new Listing.Shape(apex, feed.epoch(), Long.MAX_VALUE, false);
+            replicas.makePartial(feed, new Listing(0, empty, 0, 0), 0);
+          }
         });
   }
 
@@ -235,8 +266,7 @@ public record Remnants(Context context, Replicas replicas) {
 
   /** The list, or the zone above and its sequence, that a remnant still waits for, or null. */
   private @Nullable Heir awaited(Feed feed, Name apex, Heir known) {
-    if (known.isListAfter(feed.listed() ? feed.heartbeat.time() : 0)
-        && !isListedSinceArrival(feed, apex)) {
+    if (awaitsLaterList(feed, apex, known)) {
       return known;
     }
     for (Name name = apex; !name.isRoot(); ) {

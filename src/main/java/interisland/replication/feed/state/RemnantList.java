@@ -3,6 +3,8 @@ package interisland.replication.feed.state;
 import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,10 @@ public final class RemnantList {
 
   public void remove(Name apex) {
     row.remnants.remove(apex.toString());
+  }
+
+  public void forEach(BiConsumer<Name, Heir> action) {
+    new TreeMap<>(row.remnants).forEach((key, heir) -> action.accept(Name.of(key), heir));
   }
 
   public void removeIf(Predicate<Name> test) {
