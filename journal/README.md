@@ -254,6 +254,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
+| [figures-of-0.5-and-0.6](figures-of-0.5-and-0.6.md) | the manual's figures for those versions |
+| [short-manual](short-manual.md) | how the manual was halved, and where each old page went |
 | [checks-of-0.6](checks-of-0.6.md) | who tried the mends of 0.6, the checks that changed, and what is left |
 | [promises-at-185f5fcb](promises-at-185f5fcb.md) | a record of 0.5.0, judged against each promise |
 | [checking-the-limits-without-a-fix](checking-the-limits-without-a-fix.md) | which claims that a fault has no fix held |

@@ -12,7 +12,7 @@
 | Old members send effects to new ones | The last stretch of entries has no effects, a lone gateway has nobody to ask, and effects carry no results. |
 | **A checkpoint names its format, and only that format's program runs it** | The source keeps one set of rules. The log, votes and links carry on. |
 
-[The design](../docs/design/cluster.md#from-format-5) has the steps. The program of format 5 is pinned in `bin/release`, and calls itself 0.5.1.
+[The design](../docs/design/cluster.md#versions) has the steps. The program of format 5 is pinned in `bin/release`, and calls itself 0.5.1.
 
 ## What changed from the trial
 

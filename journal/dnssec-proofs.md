@@ -87,7 +87,7 @@ A signed answer pays about 10 ns, as its entry is read once more to see that it 
 Two ways were not built. A fixed-size head of each key in its page would make a search cheaper, but every edit would pay for it. Sending several replies as one segmented datagram would spare the kernel,
 but only when they have one size and go to one port, which is true of `dnsperf` and of no resolver.
 
-On real processes, with the old build taking turns, in thousands a second. [The manual](../docs/performance.md#signed-answers) has Knot and the echo from the same runs.
+On real processes, with the old build taking turns, in thousands a second. [The manual](figures-of-0.5-and-0.6.md#signed-answers) has Knot and the echo from the same runs.
 
 | | sockets, before | after | AF_XDP, before | after |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ workloads, unless a section says otherwise.
 
 Measured on a 32-vCPU AMD EPYC guest with Linux 7.3, on loopback, with 2 million names, three servers of two cores each,
 and every promise on. Other work ran on the guest's other cores. Identical runs differ by up to twice, so compare only
-figures from one table. [The manual](../docs/performance.md#method) gives the method.
+figures from one table. [The manual](../bench/README.md#method) gives the method.
 
 All are of `7d47cf2`, before lookups were gathered for up to 4 ms.
 
@@ -157,7 +157,7 @@ two reads. The filter's gain should fade between 10 and 15 million tickets kept,
 ## Catching up
 
 How soon an island is current after a blackout, and what that costs. The backlog is 3 million edits in
-653,743 serials, for a zone of 2 million names, and every serial is kept. [The manual](../docs/performance.md#method)
+653,743 serials, for a zone of 2 million names, and every serial is kept. [The manual](../bench/README.md#method)
 gives the method: real processes, three nodes pinned to two cores each, 20,000 lookups a second, and every
 answer checked.
 
@@ -382,7 +382,7 @@ The highest memory is that of the node that installs a peer's checkpoint, and ho
 
 ### Their steps
 
-The workload, the client and the checks are those of [the other benchmarks](../docs/performance.md#method), at scale 10.
+The workload, the client and the checks are those of [the other benchmarks](../bench/README.md#method), at scale 10.
 Earth has one node, and a direct link of 20 Mbit/s and 1 s that is closed for 14 days.
 
 1. The leader is killed. 300,000 addresses ask the other four, over UDP, for random names out of
@@ -399,7 +399,7 @@ fails if tickets are still open after `--answer-seconds` (1,800).
 
 ## Federations
 
-All runs use the federations of [`lab generate`](../docs/guide/lab-hosts.md), with 1% loss on every
+All runs use the federations of [`lab generate`](../examples/README.md#large-labs-and-several-hosts), with 1% loss on every
 link. Simulated figures are of the links as of commit `c2ff616` (at `speed=1`, `1601957`), and those of real processes of `78c796d` unless another is named. Each is one run.
 
 ![The targets against the number of islands](federation.png)
@@ -506,7 +506,7 @@ speed 60, and were read from 2 to 5 minutes after their start.
 ## The history checker
 
 Each is one run of commit 7d47cf2, at 20,000 lookups a second. None broke P1 to P4 or P6 to P8. **Bold figures miss their
-[targets](../docs/design/testing.md#time-targets).** [The journal](history-checker.md#the-run-on-7d47cf2) has earlier runs, in some ways better.
+[targets](../checks/README.md#time-targets).** [The journal](history-checker.md#the-run-on-7d47cf2) has earlier runs, in some ways better.
 
 The separate machines are nine virtual EPYC ones, with an MTU of 1,500. A gateway has 2 cores, which also carry its network tunnels;
 those of Tharsis are often over 90% busy. Each other run had one such machine of 8 cores for its lab and clients, and kept it as busy.
@@ -610,7 +610,7 @@ These left the manual when it was cut to version 0.5. They are from builds of 0.
 
 ### The worst day, before 0.5
 
-A blackout of 14 days ends, 3 million edits drain over a 2 Mbit/s link, lookups run at their peak and the leader is killed. [The method](../docs/performance.md#the-days-steps) is below.
+A blackout of 14 days ends, 3 million edits drain over a 2 Mbit/s link, lookups run at their peak and the leader is killed. [The method](../bench/README.md#the-days-steps) is below.
 
 The target is three times the better peer's rate, with a p99 of 50 ms in every 10 s. It is missed: the ratio is **1.75 at most**. These are from `bench/versus --seed 77 --load-only`
 on one idle guest, by Zipf; the one uniform run at our rate failed, on a busy guest with the generator behind. The lead comes from the zone's size and the drain: at a fiftieth of the size, NSD was ahead of an earlier build.
@@ -743,7 +743,7 @@ The first column is one run of `checks/history run --timed --faults 24 --seed 11
 [the independent check](independent-check.md): 99 faults on separate two-core machines, with zones of 200,000 names and a hot wildcard. A bare UDP echo
 had a p99 of 8 ms there, and the host withheld 3 to 11%. Neither run had a wrong answer, an older serial, or a lost update or ticket.
 
-| at worst | [target](../docs/design/testing.md#time-targets) | one machine | separate machines |
+| at worst | [target](../checks/README.md#time-targets) | one machine | separate machines |
 |---|---|---|---|
 | with one gateway struck, updates or tickets stop for | 1 s | 491 ms | **5.4 s**; over in 18 faults of 68 |
 | lookups stop for | 50 ms | **54 ms**; over in 1 of 17 | **73 ms**; over in 5 of 68 |

@@ -82,4 +82,4 @@ These ran on guest C, three at a time, and each kind had each third of the cores
 
 One lossy day on guest A took 57.3 s.
 
-`bench/signed` also ran on guest C, while a build used other cores. Its time ran out before the row for NSEC3. [The manual](../docs/performance.md#signed-answers) has the other two.
+`bench/signed` also ran on guest C, while a build used other cores. Its time ran out before the row for NSEC3. [The manual](figures-of-0.5-and-0.6.md#signed-answers) has the other two.

@@ -1,6 +1,6 @@
 # Each promise at 5abc70d4
 
-An independent check recorded real clients on three islands and a relay while nodes failed under load, and judged [the record](../checks/known/record/README.md) against each promise.
+An independent check recorded real clients on three islands and a relay while nodes failed under load, and judged [the record](../checks/record/README.md) against each promise.
 **No run showed a wrong answer, an older serial, or a lost update or ticket. No promise of time got a verdict.**
 Up to two labs shared eight cores of a 32-core machine whose load was 34 to 118, and the generator fell behind.
 

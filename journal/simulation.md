@@ -1,7 +1,7 @@
 # Simulating whole federations
 
 Each part had a seeded test of its own, against stand-ins for its neighbours. Nothing had run the parts
-together under faults. [The simulation](../docs/design/testing.md#the-simulation) does, and found thirteen faults while it was written, nearly all between
+together under faults. [The simulation](../checks/README.md#the-simulation) does, and found thirteen faults while it was written, nearly all between
 two parts or two faults. [The campaign](#the-campaign) and a review of the checks found more.
 
 ## Faults found
@@ -260,7 +260,7 @@ its parent's verdict to an island that holds the parent whole, and a name that w
 ## The operator's orders
 
 Moves, hiding and catalogs take several orders, and add and remove zones, which the model of the main zones cannot follow. Teaching it would have loosened every check of those zones.
-So each is a [story](../docs/design/testing.md#the-simulation) with zones and checks of its own, on the same feeds. An order may be lost or undone by a restore, so the operator
+So each is a [story](../checks/README.md#the-simulation) with zones and checks of its own, on the same feeds. An order may be lost or undone by a restore, so the operator
 of a story looks at what is missing and orders that, in any order, as a person would.
 
 ### What they find on 9793e0a

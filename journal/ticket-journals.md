@@ -13,7 +13,7 @@ and connections. Each node passes the names that it was asked for to the island'
 answer, which would need every arrival handed from one log to the other exactly once. Nor does it join two logs in one backup, change
 two memberships in step, or move stored tickets across. Those would only have added to its cost.
 
-**Journals** (`6eef3da`; [the manual](../docs/design/ticket-journals.md)). A batch is appended to a majority's journals with no leader, and folded
+**Journals** (`6eef3da`; [the manual](../docs/design/cluster.md#tickets)). A batch is appended to a majority's journals with no leader, and folded
 into the one log later.
 
 `bench/misses --scale 0.25 --seconds 12`: 20,000 lookups a second and new names from 7,500 addresses, three nodes of two cores. An idle

@@ -17,7 +17,7 @@ Both began with [shared forecasts](#what-each-change-gained) (`e85ad284`).
 **Flat rows, indexed later** (`7b259ea3`, which lost). A command's tickets are one row, with tables in memory. They get the old rows once 262,144 have gathered, or before any is answered.
 It passes the tickets' unit tests, and was not simulated. It only defers the work, and a restart must rebuild its tables.
 
-**Indexed logs** (chosen; [the manual](../docs/design/ticket-storage.md)). Tickets and outstanding names are appended 64 to a page. Their index is 8 bytes a hash, merged in bulk. Nothing is deferred.
+**Indexed logs** (chosen; [the manual](../src/main/java/interisland/ticket/package-info.java)). Tickets and outstanding names are appended 64 to a page. Their index is 8 bytes a hash, merged in bulk. Nothing is deferred.
 
 | not built | why |
 |---|---|

@@ -2,7 +2,7 @@
 
 from harness.load import MISS_SHARE, Figures
 
-# CPU and memory are for 20,000 lookups a second. docs/performance.md says how each limit is known.
+# CPU and memory are for 20,000 lookups a second. bench/README.md says how each limit is known.
 LIMITS = {
     "rate": ("lookups a second", "600,000"),
     "survivor_cpu": ("a survivor's CPU, % of a core", "13"),

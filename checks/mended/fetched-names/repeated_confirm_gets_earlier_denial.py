@@ -2,7 +2,7 @@
 its way back, Earth saves the name. A second later the same host makes the same confirmed lookup again.
 Fault: It is given its first ticket again, which reads nxdomain by a denial written before the name was saved and before this lookup.
 Right: A confirmed lookup shows a name that its origin had saved before the lookup was made, as it now does for any other host or type.
-Promises: T7; CONFIRMED_NAME_IS_NOT_DENIED in docs/design/testing.md.
+Promises: T7; CONFIRMED_NAME_IS_NOT_DENIED in checks/README.md.
 Cause: LateTickets.waits is called only for a new ticket. BatchingIssuer's repeat, and Tickets for a pending one, note nothing.
 With --control the first lookup is for AAAA, so the second gets a ticket of its own.
 Run from the root of a checkout. Exits 1 while the fault is there."""

@@ -56,7 +56,7 @@ public enum AlarmKind {
       "The config differs from what is in force",
       "Restart the node, or give the order that the alarm names"),
   CUSTODY_FULL(
-      "As many packets wait here as [the limit](../design/links.md#limits) allows",
+      "As many packets wait here as [the limit](limits.md#sizes-and-counts) allows",
       "Check the links towards that island; it clears as they drain",
       true),
   DIRECTORY_REJECTED(
@@ -255,7 +255,7 @@ public enum AlarmKind {
           + " them](../guide/deployment.md#5-start-on-every-machine)"),
   UPGRADE_HELD(
       "A gateway has had a new package for ten minutes, and still runs the earlier version",
-      "[Install the package](../guide/deployment.md#upgrading) on the members that it names,"
+      "[Install the package](../guide/upgrading.md) on the members that it names,"
           + " or mend or remove them"),
   WITHHELD(
       "This island was restored, and some of an origin's zones have not been confirmed" + " since",

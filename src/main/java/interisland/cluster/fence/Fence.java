@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The read fence: a quorum register over log positions, by which no read on any node of an island
  * sees an older view than a read that ended before it began. It needs no leader, and trusts no
- * clock. See docs/design/fence.md.
+ * clock. See docs/design/cluster.md.
  *
  * <p>Any thread may call, except as noted. Futures end on the fence's loop, which should not be the
  * state loop.
