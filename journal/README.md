@@ -153,6 +153,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [mending-moves](mending-moves.md) | first copies from history, tails through a restore, and carried replicas |
 | [removing-a-giver](removing-a-giver.md) | how any authority knows that a zone's old island may go |
 | [hubs-answer](hubs-answer.md) | how a hub answers misses from what it holds, and how an island changes its source |
+| [hubs-under-caps](hubs-under-caps.md) | changes of source and second copies that spent a daily cap |
 | [sharing-outside-names](sharing-outside-names.md) | how an island is sent the outside names that others use |
 | [spare-copies](spare-copies.md) | how a hub gives a first copy while the origin is cut off |
 | [owners-of-holds](owners-of-holds.md) | one owner for each event of the feeds, and for each reason to withhold a zone |

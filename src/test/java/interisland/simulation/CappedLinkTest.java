@@ -193,6 +193,26 @@ class CappedLinkTest {
     assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
   }
 
+  @Test
+  void whatWaitsForARelaysCapIsNotSentAgain() {
+    world = new World(behindARelay(400), 1).start();
+    run(HOUR);
+    addMoreThanADayCarries();
+    run(MINUTE / 6);
+    int[] copies = {0};
+    world.space.tap =
+        (from, datagram) -> copies[0] += from.equals("shore") && datagram.length > 1000 ? 1 : 0;
+    run(2 * HOUR);
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isNotEqualTo(Answer.Status.OK);
+    assertThat(copies[0]).isZero();
+
+    for (int day = 0; day < 4; day++) {
+      world.skip(DAY + HOUR);
+      run(10 * MINUTE);
+    }
+    assertThat(lookUp(Name.of("k199.shore."), Type.TXT)).isEqualTo(Answer.Status.OK);
+  }
+
   private static Blueprint behindARelay(long delayMs) {
     return islands()
         .relay("buoy")

@@ -282,12 +282,35 @@ class HubAnswersTest {
     await(() -> source("rover").equals("hub"));
   }
 
+  @Test
+  void underADailyCapAHubThatWasLeftIsNotJoinedAgainForDays() {
+    start(true, true, 100_000_000);
+    fetch("rover", "www.library.earth.");
+    trust("rover", false);
+    await(() -> source("rover").equals("earth"));
+    trust("rover", true);
+
+    world.skip(World.DAY);
+    world.run(MINUTE);
+    assertThat(source("rover")).isEqualTo("earth");
+    assertThat(island("rover").partials().sources().report("earth").whyNoHub())
+        .contains("daily cap");
+
+    world.skip(5 * World.DAY);
+    await(() -> source("rover").equals("hub"));
+  }
+
   private void start(boolean seeded, boolean trusting) {
+    start(seeded, trusting, 0);
+  }
+
+  private void start(boolean seeded, boolean trusting, long cap) {
     Blueprint blueprint = new Blueprint().seeded(seeded);
     blueprint.island(sketch("earth", 1, List.of(), "earth.", "med.earth.", "library.earth."));
     blueprint.island(sketch("hub", 3, List.of(ZonePattern.of("med.earth.")), "hub."));
     blueprint.link(
         "earth", "hub", Blueprint.Hours.ALWAYS, 2_000_000, LIGHT_MS, Scenario.Noise.NONE);
+    blueprint.capped(cap);
     for (String outpost : List.of("rover", "camp")) {
       blueprint.island(sketch(outpost, outpost.equals("rover") ? 3 : 1, List.of(), outpost + "."));
       blueprint.link("hub", outpost, Blueprint.Hours.ALWAYS, 2_000_000, 10, Scenario.Noise.NONE);

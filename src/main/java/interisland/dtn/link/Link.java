@@ -316,6 +316,15 @@ public final class Link {
                 .isPresent());
   }
 
+  /** Whether a cap beyond our own link is known to bind on the way there. Any thread may call. */
+  public boolean isHeldFurtherOn(String destination) {
+    return !rations.isEmpty()
+        && backlog
+            .custodian(destination)
+            .filter(next -> rations.beyondUntil(next, destination) > node.clock().now())
+            .isPresent();
+  }
+
   /** See {@link Notices#isOutOfReach}. Any thread may call. */
   public boolean isOutOfReach(String neighbour) {
     return backlog.hold(neighbour) == Backlog.Hold.INVITED;

@@ -115,6 +115,8 @@ final class RetransmitTimer {
   private long lateMs;
   private long mostLateMs;
   private long unansweredMs;
+  private boolean held;
+  private long heldAt;
 
   RetransmitTimer(String self, String island, Transport.Channel channel) {
     this.island = island;
@@ -153,6 +155,13 @@ final class RetransmitTimer {
   void setLate(long ms) {
     lateMs = lane.priority() >= Packet.BULK_PRIORITY ? ms : 0;
     mostLateMs = Math.max(mostLateMs, lateMs);
+  }
+
+  /** Whether a cap further on holds bulk back. Another copy would only queue behind the first. */
+  void setHeld(boolean isHeld, long now) {
+    boolean wasHeld = held;
+    held = isHeld && lane.priority() >= Packet.BULK_PRIORITY;
+    heldAt = held || wasHeld ? now : Math.min(heldAt, now);
   }
 
   /**
@@ -306,7 +315,7 @@ final class RetransmitTimer {
     boolean overtaken =
         streams.unacknowledged.firstAbsent(Math.max(first, batch.from)) < streams.next;
     long margin = margin(clock);
-    long movedAt = Math.max(progressAt, frontMovedAt);
+    long movedAt = Math.max(heldAt, Math.max(progressAt, frontMovedAt));
     long leftAt = batch.leftAt + batch.lateMs;
     long start = (overtaken ? leftAt : Math.max(leftAt, movedAt)) + margin;
     long latest = clock.now() - margin - batch.backoff;

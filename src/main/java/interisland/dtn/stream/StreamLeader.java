@@ -120,8 +120,10 @@ final class StreamLeader {
         new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
     for (PeerStreams them : correspondents.awaited()) {
       long lateMs = link.lateMs(them.island);
+      boolean held = link.isHeldFurtherOn(them.island);
       for (RetransmitTimer reminder : reminders(them)) {
         reminder.setLate(lateMs);
+        reminder.setHeld(held, replica.clock().now());
         var due = reminder.check(them, custody, outlook, replica.clock());
         if (due.isPresent()) {
           long unansweredMs = reminder.takeUnansweredMs();

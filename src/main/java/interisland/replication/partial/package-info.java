@@ -42,6 +42,9 @@
 /// - The two disagree on whose a name is, as in a move.
 /// - The hub has a local zone under the origin's suffixes, or has reached its limit of names.
 ///
+/// If the way to the origin has a daily cap, an island turns to a hub only when no request is open,
+/// and at least five days after its last change of source. Its first miss does not wait.
+///
 /// `lookup NAME --explain` and `misses.sources` in `status --json` name the source, and say why no
 /// hub is asked. A hub must run 0.7. So must the origin, before an island that has asked it can
 /// turn to a hub.

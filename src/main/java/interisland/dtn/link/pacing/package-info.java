@@ -53,7 +53,8 @@
 /// - What has to wait: takes an open way with no cap, if that delivers before the cap eases.
 ///   Multicast packets stay.
 /// - A cap further on: is told back to each source whose packets meet it. A source sends at most a
-///   sixteenth of it in changes of held names before that word can be back.
+///   sixteenth of it in changes of held names before that word can be back. While it binds, a
+///   source sends bulk again only if later fragments have arrived.
 /// - Spare repair: stops.
 /// - Probes of a silent neighbour: come at pauses that double, up to a sixteenth of the cap.
 /// - Heartbeats, if the cap is under 1.7 MB: thin out to a quarter of it. Keepalives stop, and a

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.state.StateContext;
 import interisland.dtn.stream.Transport;
+import interisland.federation.plan.Routes;
+import interisland.federation.plan.Window;
 import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.SwitchCause;
@@ -108,6 +110,9 @@ public final class Sources {
       return "%s was left, and is tried again in %d min"
           .formatted(hub, Math.ceilDiv(waitMs, 60_000));
     }
+    if (!state.unused && mustSpareCap(origin)) {
+      return "a change to " + hub + " waits, as asking for every name again would use a daily cap";
+    }
     if (Boolean.FALSE.equals(state.willing)) {
       return hub + " has declined, as after a restore or under a local zone";
     }
@@ -144,13 +149,34 @@ public final class Sources {
         state.unused
             ? origins.values().stream().noneMatch(other -> isUnanswered(other.source.state, hub))
             : willing && state.originKnowsTerms && !recovery.suspects(origin);
-    if (join) {
+    if (join && (state.unused || !mustSpareCap(origin))) {
       return new PartialCommand.Switch(island, hub, SwitchCause.JOINED);
     }
     long pauseMs = state.willing == null ? Holdings.DAY_MS : HOUR_MS;
     return !inquired || (!willing && since(state.inquiredAt) >= pauseMs)
         ? new PartialCommand.Inquire(island, hub)
         : inquiryOfOrigin(origin);
+  }
+
+  /**
+   * Whether joining a hub must wait, as it has every name asked for again under a daily cap. That
+   * can take days, so a hub that then declines does not even seem to have failed soon.
+   */
+  private boolean mustSpareCap(Origin origin) {
+    Source.State state = origin.source.state;
+    boolean fetching = origin.backlog.open() > 0 || !origin.reviews.isEmpty();
+    boolean lately =
+        state.lastTerm > 0 && replica.clock().elapsed() - state.since < HOUR_MS << MOST_DOUBLINGS;
+    return (fetching || lately) && isCapped(origin.island);
+  }
+
+  private boolean isCapped(String island) {
+    Routes routes = transport.routes();
+    return routes.route(replica.island(), island, replica.clock().now()).stream()
+        .flatMap(route -> route.hops().stream())
+        .flatMap(
+            hop -> routes.plan().currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream())
+        .anyMatch(Window::isCapped);
   }
 
   /** An island of 0.6 never answers, so it is asked each day whether it has been upgraded. */
