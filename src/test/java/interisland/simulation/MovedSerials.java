@@ -45,6 +45,10 @@ final class MovedSerials {
 
   private final Set<Site> opened = new HashSet<>();
   private @Nullable Zone last;
+
+  /** Whether the zone was changed under a closed suffix, which has stayed closed as it moved on. */
+  private boolean unpublished;
+
   private boolean maySkip;
 
   MovedSerials(SideZones zones, Name apex) {
@@ -61,6 +65,9 @@ final class MovedSerials {
   /** An operator's order publishes only the present version, and none from while it was closed. */
   void opened(Site site) {
     opened.add(site);
+    if (unpublished) {
+      changers.add(site);
+    }
   }
 
   /** A restore loses the zone's history only if the island held the zone in or after its backup. */
@@ -76,6 +83,7 @@ final class MovedSerials {
     if (zone != null && own) {
       if (island.suffixes().isClosed(apex)) {
         changers.add(site);
+        unpublished |= !replaced;
       }
       maySkip |= replaced && zones.hasRestored() && !followsLast(zone);
       last = zone;
@@ -130,6 +138,7 @@ final class MovedSerials {
       if (deed.holder().equals(machine.site.name())) {
         freeSince.remove(machine.site);
         forget(machine.site); // it takes the zone from a file
+        unpublished &= !island.state().leads() || island.suffixes().isClosed(apex);
       } else if (island.state().leads()) {
         freeSince.putIfAbsent(
             machine.site, new Bars.Place(island.state().epoch(), island.state().position()));
