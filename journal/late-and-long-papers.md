@@ -52,3 +52,15 @@ It moved a zone there and back past absent subscribers, with 0.6 as giver, taker
 ## A tail that was given up too soon
 
 Seed 20100033 then skipped 30 serials. A subscriber's first copy was still on a slow link when the origin asked whether its tail was needed. It had no replica, and said no. It now keeps silent until it has the list that tells of that tail.
+
+## Papers that never come
+
+The wait for papers stalled seeds 20300324 and 20301148 at 6dca467d. An island whose disks had gone back signed a suffix over twice. The taker rightly disbelieved the second papers, and then waited for them, so it never signed the next deed. No alarm said that an offer was waiting.
+
+| option | verdict |
+|---|---|
+| Have the simulation's operator open the suffix, as `suffix-closed` asks | Then a move needs an order at an island that is only passed through, and 0.6 needed none. |
+| Guess from the deeds that the giver signed twice | A deed that came with an export looks the same, and its papers are on their way. |
+| **The directory says that papers came and were of no use** | Chosen. It also covers papers that were sealed to a lost key. The suffix moves on closed. |
+
+Seed 20301163 was a fault of the check. A restored island passed a suffix on closed, the next holder changed the zone, and a third opened it. Changes under a closed suffix are never sent, but the check excused them only if one island had both made them and opened it. It now follows a closed suffix from holder to holder.

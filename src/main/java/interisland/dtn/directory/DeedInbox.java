@@ -38,16 +38,18 @@ final class DeedInbox {
     return papers.length == 0 ? papers : keyring.seal(deed.holder(), context(deed), papers);
   }
 
-  /** Papers that were sealed to a key which this party has lost are as good as none. */
-  void put(Keyring keyring, String giver, Statement.Conveyed conveyed) {
+  /** Papers that are not believed, or are sealed to a key which this party has lost, are empty. */
+  void put(Keyring keyring, Statement.Conveyed conveyed, boolean believed) {
     Deed deed = conveyed.deed();
-    keyring
-        .open(giver, context(deed), conveyed.papers())
-        .ifPresent(
-            papers -> {
-              store.put(key(deed), Cbor.encode(new Row(deed, papers)));
-              waiting.put(deed, papers);
-            });
+    byte[] papers =
+        keyring
+            .open(deed.giver(), context(deed), conveyed.papers())
+            .filter(_ -> believed)
+            .orElse(new byte[0]);
+    if (papers.length > 0 || (conveyed.papers().length > 0 && !waiting.containsKey(deed))) {
+      store.put(key(deed), Cbor.encode(new Row(deed, papers)));
+      waiting.put(deed, papers);
+    }
   }
 
   boolean isEmpty() {

@@ -106,7 +106,10 @@ public final class Directory implements StateModule<DirectoryCommand> {
     return !federationState().inbox.isEmpty();
   }
 
-  /** Gives, once, the papers that have come with deeds to this island. Only in a command. */
+  /**
+   * Gives, once, the papers that have come with deeds to this island. They are empty if they cannot
+   * be used. Only in a command.
+   */
   public Map<Deed, byte[]> takePapers() {
     return federationState().inbox.take();
   }

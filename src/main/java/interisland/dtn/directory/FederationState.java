@@ -508,7 +508,7 @@ final class FederationState {
       if (fault == null
           && body instanceof Statement.Conveyed conveyed
           && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
-        takePapers(statement.issuer(), conveyed);
+        takePapers(statement.issuer(), conveyed, true);
       }
       return;
     }
@@ -521,9 +521,9 @@ final class FederationState {
     }
     unsaved = requireSelf(amended(latest(), body, statement.version()));
     // Papers are believed only from the island that held the suffix here.
-    if (body instanceof Statement.Conveyed conveyed
-        && statement.issuer().equals(federation().holder(conveyed.deed().suffix()))) {
-      takePapers(statement.issuer(), conveyed);
+    if (body instanceof Statement.Conveyed conveyed) {
+      String holder = federation().holder(conveyed.deed().suffix());
+      takePapers(statement.issuer(), conveyed, statement.issuer().equals(holder));
     }
     confirm(body.subject());
     news.add(body);
@@ -592,9 +592,9 @@ final class FederationState {
     return federation -> version <= federation.version(subject);
   }
 
-  private void takePapers(String issuer, Statement.Conveyed conveyed) {
+  private void takePapers(String issuer, Statement.Conveyed conveyed, boolean believed) {
     if (conveyed.deed().holder().equals(self) && conveyed.deed().giver().equals(issuer)) {
-      inbox.put(topology().keyring(), issuer, conveyed);
+      inbox.put(topology().keyring(), conveyed, believed);
     }
   }
 

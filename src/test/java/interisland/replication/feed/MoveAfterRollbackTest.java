@@ -94,6 +94,24 @@ class MoveAfterRollbackTest {
     sea.awaitEqual(FARM, luna, mars);
   }
 
+  @Test
+  void aSuffixThatWasSignedOverTwiceCanMoveOnAndStaysClosed(@TempDir Path folder) {
+    Runnable forget = earth.copyDisk(folder);
+    sea.offer(FARM, "luna");
+    sea.run(70_000);
+    forget.run();
+    sea.offer(FARM, "luna");
+    sea.run(70_000);
+    luna.restart();
+    assertThat(luna.suffixes.closed()).containsExactly(Name.of(FARM));
+
+    sea.offer(FARM, "mars");
+    sea.run(70_000);
+
+    assertThat(mars.directory.federation().holder(Name.of(FARM))).isEqualTo("mars");
+    assertThat(mars.suffixes.closed()).containsExactly(Name.of(FARM));
+  }
+
   private void moveAheadOfEarthsList() {
     sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
     sea.offer(FARM, "luna");

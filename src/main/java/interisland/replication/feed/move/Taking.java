@@ -75,7 +75,11 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
           continue; // a founder's suffix is open, or awaits resume
         }
         byte[] sealed = deed.suffix().equals(suffix) ? papers.get(deed) : null;
-        take(suffix, old, deed, sealed == null ? null : read(suffix, sealed));
+        boolean useless = sealed != null && sealed.length == 0;
+        take(suffix, old, deed, sealed == null || useless ? null : read(suffix, sealed));
+        if (useless) {
+          tenures.despairOfPapers(suffix);
+        }
       } else if (deed != null && old != null && !deed.continues(old)) {
         tenures.awaitList(suffix);
         tenures.endWaitForPapers(suffix);

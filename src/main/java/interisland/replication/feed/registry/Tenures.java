@@ -1,5 +1,7 @@
 package interisland.replication.feed.registry;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import interisland.base.codec.ByteReader;
@@ -21,7 +23,6 @@ import interisland.zone.journal.Ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -77,6 +78,10 @@ public final class Tenures {
 
     /** Our suffixes whose deeds have come ahead of their papers. */
     SortedSet<Name> papersDue = new TreeSet<>();
+
+    /** Those of them whose papers came, but could not be believed or opened. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> papersUseless = new TreeSet<>();
 
     /** The suffixes whose long papers have come, and have yet to be read. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -233,10 +238,18 @@ public final class Tenures {
 
   public void awaitPapers(Name suffix) {
     state.papersDue.add(suffix);
+    state.papersUseless.remove(suffix);
     state.heldBefore.remove(suffix);
     context.editor().snapshot().all().stream()
         .filter(this::isCurrent)
         .forEach(this::noteFirstVersion);
+  }
+
+  /** The suffix stays closed, but its next deed does not wait for papers that will never come. */
+  public void despairOfPapers(Name suffix) {
+    if (state.papersDue.contains(suffix)) {
+      state.papersUseless.add(suffix);
+    }
   }
 
   /** Whether the papers of the name's deed may be still to come. */
@@ -248,6 +261,7 @@ public final class Tenures {
   /** The papers have been read, or the suffix has left. */
   public void endWaitForPapers(Name suffix) {
     state.heldBefore.remove(suffix);
+    state.papersUseless.remove(suffix);
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
       state.addedSoas.keySet().retainAll(state.addedAs.keySet());
@@ -276,6 +290,7 @@ public final class Tenures {
   /** Whether the suffix is closed only because its papers are on their way. */
   public boolean isClosedForPapers(Name suffix) {
     return awaitsPapers(suffix)
+        && !state.papersUseless.contains(requireNonNull(deeds.of(suffix)).suffix())
         && !wasHeldBefore(suffix)
         && !context.suffixes().wasRestored()
         && context.suffixes().awaitsPublish(suffix);
@@ -349,7 +364,7 @@ public final class Tenures {
         && !state.addedAs.containsKey(apex)) {
       state.addedAs.put(apex, zone.head().digest());
       ByteWriter soa = new ByteWriter();
-      Objects.requireNonNull(zone.soa()).write(soa);
+      requireNonNull(zone.soa()).write(soa);
       state.addedSoas.put(apex, soa.toBytes());
       if (context.suffixes().isClosed(apex)
           && !registry.isHidden(apex)
@@ -398,8 +413,7 @@ public final class Tenures {
     String keeper = promise.keeper();
     if (registry.topology().isIsland(keeper) && !keeper.equals(context.island())) {
       Control.Body receipt =
-          new Control.Received(
-              apex, Objects.requireNonNull(deeds.of(apex)).since(), promise.digest());
+          new Control.Received(apex, requireNonNull(deeds.of(apex)).since(), promise.digest());
       context.send(keeper, new Control(context.island(), 0, receipt));
     }
   }
