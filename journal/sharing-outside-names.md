@@ -32,6 +32,12 @@ The outposts gain mostly from [their hub](hubs-answer.md). None of 247,513 answe
 
 `SharedNamesTest` has each case. The simulation's story `Sharing` has islands begin and cease to subscribe among faults, and checks that each subscriber ends with every name.
 
+## Names that were never sent
+
+Seeds 20300060, 20300331, 20300499 and 20301024 at 6dca467d each ended with a subscriber that lacked a shared name. All had restored the origin. The subscribers asked again at once, and the origin went through its names while it could tell none of them. It passed each over, and never looked again.
+
+The first guess was that the zone had been held back. Going through it anew when it is released mended one seed. In the others the suffix was still closed, which releases no zone. Now a zone is not gone through until it can be sealed, a queued name under a closed suffix is parked like a request, and a release starts the zone over. Reading found one more case: a hub whose replica was emptied keeps its list of names, so a name that came again did not count as new. Each fetched name is now pushed.
+
 ## What is left
 
 After a change of source, the held names are asked for again, and so count as used once.

@@ -17,10 +17,13 @@ import interisland.node.gateway.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +136,34 @@ class SharedNamesTest {
 
     await(() -> holds("hub", other));
     assertThat(holds("hub", secret)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hub", "rover"})
+  void whatARestoredOriginHeldBackIsPushedAfterwards(String island) {
+    open(true);
+    order(island, new FeedCommand.Subscribe(ROOT));
+    Name first = fetch("earth", "first.example.");
+    await(() -> holds(island, first));
+    world.space.cutOff("hub", true);
+    Name own = fetch("earth", "own.example.");
+    Path backup;
+    try (var pinned = world.await(machine("earth").gateway().cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    Site earth = world.site("earth");
+    var _ = earth.restoreClosed(backup, earth.machines(), 1000, Map.of());
+    world.space.cutOff("hub", false);
+    world.run(2 * MINUTE);
+
+    earth.resume();
+    world.run(MINUTE);
+    for (String each : Stream.of("hub", island).distinct().toList()) {
+      order(each, new FeedCommand.Adopt("earth"));
+      world.run(MINUTE);
+    }
+
+    await(() -> holds(island, own));
   }
 
   private static Message resolve(Message request) {

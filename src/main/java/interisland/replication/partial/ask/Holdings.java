@@ -112,7 +112,7 @@ public final class Holdings {
     count = new NameCount(store);
   }
 
-  /** The listener hears of each name that gains a row. */
+  /** The listener hears of each name that gains a row, or is fetched again. */
   public void onAdded(Consumer<HeldName> listener) {
     onAdded = listener;
   }
@@ -128,9 +128,20 @@ public final class Holdings {
 
   /** Returns whether the name is simply held, with no step taken to let go of it. */
   public boolean put(HeldName held, String origin, long now) {
+    return put(held, origin, now, false);
+  }
+
+  /** As {@link #put}, for a name that has come. Its row may have outlasted its last verdict. */
+  boolean putFetched(HeldName held, String origin, long now) {
+    return put(held, origin, now, true);
+  }
+
+  private boolean put(HeldName held, String origin, long now, boolean fetched) {
     Holding before = get(held);
     if (before == null) {
       count.add(1);
+    }
+    if (before == null || fetched) {
       onAdded.accept(held);
     }
     Stage stage = before != null && before.origin.equals(origin) ? before.stage : Stage.HELD;

@@ -86,11 +86,19 @@ public final class Sharing {
   /** A zone has gained a name. If it is not shared, it must be gone through anew once it is. */
   public void added(HeldName held) {
     SortedMap<String, byte[]> keys = wanted.get(held.apex());
+    if (keys != null && isShared(held.apex())) {
+      keys.keySet().forEach(key -> queue(subscriptions.subscriber(key), held.name()));
+    } else {
+      startOver(held.apex());
+    }
+  }
+
+  /** Has a zone gone through anew, since names that were queued may have been passed over. */
+  void startOver(Name apex) {
+    SortedMap<String, byte[]> keys = wanted.get(apex);
     for (String key : keys == null ? List.<String>of() : List.copyOf(keys.keySet())) {
-      if (isShared(held.apex())) {
-        queue(subscriptions.subscriber(key), held.name());
-      } else if (!Arrays.equals(requireNonNull(keys).get(key), FROM_START)) {
-        set(key, held.apex(), FROM_START);
+      if (!Arrays.equals(requireNonNull(keys).get(key), FROM_START)) {
+        set(key, apex, FROM_START);
       }
     }
   }
@@ -118,7 +126,9 @@ public final class Sharing {
   }
 
   private boolean isDue(NameSubscriber subscriber, Name apex) {
-    return isPushed(subscriber, apex) && !Arrays.equals(from(subscriber, apex), DONE);
+    return isPushed(subscriber, apex)
+        && !Arrays.equals(from(subscriber, apex), DONE)
+        && Sweep.canSeal(subscriptions.offerTo(subscriber), replica.zones().snapshot().get(apex));
   }
 
   private static void queue(NameSubscriber subscriber, Name name) {
