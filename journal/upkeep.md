@@ -37,3 +37,7 @@ Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs,
 ## Seeds that stay stale
 
 In seeds 20101168, 20101267 and 20101442 a zone stays stale while daily caps bind. With the caps lifted on the fifth day, each converges and passes every check. In 20101300 a lossy link has a third of its planned rate, and a heartbeat is still queued at the end. None was traced further, so whether upkeep or related names add to them is not known.
+
+## A wildcard's record crossed once for each name
+
+In seed 20300005 at 6dca467d, a wildcard with 600 held names changed all the time, on a link of 36 kbit/s that lost a quarter of its datagrams. A miss in that zone waited 2,000 s for its seal, behind 510 kB of changes. They were the same 500 bytes over and over: a section referred back only to records of up to 96 bytes, so that it could not expand far. The limit is now on the sum, 512 KiB a section. 200 such names take 2.6 kB, and took over 100 (`PackedRepliesTest`).

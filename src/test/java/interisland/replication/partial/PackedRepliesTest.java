@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -59,6 +60,21 @@ class PackedRepliesTest {
             .toList();
     assertThat(reply(Name.ROOT, items).toBytes(true).length).isLessThan(100 * (5 + 11) + 100);
     assertThat(reply(Name.ROOT, items).toBytes(false).length).isGreaterThan(100 * 50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 200, 3000", "60000, 12, 250000"})
+  void aWildcardsRecordIsSentOnceUpToALimit(int length, int names, int mostBytes) {
+    byte[] data = data(length, 256);
+    List<Item> items =
+        IntStream.range(0, names)
+            .mapToObj(number -> Name.of("n" + number + ".hot."))
+            .map(name -> item(name, List.of(new Rr(name, 65280, 300, data))))
+            .toList();
+    Reply reply = reply(Name.ROOT, items);
+
+    assertThat(reply.toBytes(true).length).isLessThan(mostBytes);
+    assertThat(Reply.read(reply.toBytes(true))).isEqualTo(reply);
   }
 
   private static Reply reply(Name apex, List<Item> items) {

@@ -16,8 +16,8 @@ import java.util.Map;
  * write replies, so the bytes must not depend on a library's version, as a compressor's would.
  */
 final class ItemPacker extends ItemCoder {
-  /** A longer record is never referred to, so a section cannot expand far. */
-  private static final int MOST_REPEATED_BYTES = 96;
+  /** How much data a section may repeat by reference, so that it cannot expand far. */
+  private static final int MOST_REPEATED_BYTES = 512 << 10;
 
   /** A record's type, TTL and length, and perhaps its data too. */
   private record Likeness(int type, int ttl, int length, ByteBuffer data) {
@@ -35,6 +35,8 @@ final class ItemPacker extends ItemCoder {
   private final Map<Name, Integer> endingNumbers = new HashMap<>();
   private final List<Rr> records = new ArrayList<>();
   private final Map<Likeness, Integer> codes = new HashMap<>();
+
+  private int repeatedBytes;
 
   ItemPacker(Name apex) {
     super(apex);
@@ -64,10 +66,9 @@ final class ItemPacker extends ItemCoder {
   /** A code of 0 and the record; an odd one for an earlier record; or an even one and new data. */
   @Override
   void writeRecord(ByteWriter out, Name usualOwner, Rr record) {
-    boolean usual =
-        record.owner().equals(usualOwner) && record.data().length <= MOST_REPEATED_BYTES;
+    boolean usual = record.owner().equals(usualOwner);
     int same = usual ? codes.getOrDefault(Likeness.of(record, true), 0) : 0;
-    if (same != 0) {
+    if (same != 0 && mayRepeat(record)) {
       out.varint(same - 1L);
       return;
     }
@@ -91,15 +92,22 @@ final class ItemPacker extends ItemCoder {
       return records.getLast();
     }
     Rr earlier = records.get((code - 1) / 2);
-    if (earlier.data().length > MOST_REPEATED_BYTES) {
-      throw new MalformedException("a reply repeats a long record");
-    }
     if (code % 2 == 1) {
+      if (!mayRepeat(earlier)) {
+        throw new MalformedException("a reply repeats too much");
+      }
       return new Rr(usualOwner, earlier.type(), earlier.ttl(), earlier.data());
     }
     byte[] data = in.raw(earlier.data().length);
     records.add(checked(new Rr(usualOwner, earlier.type(), earlier.ttl(), data)));
     return records.getLast();
+  }
+
+  /** Counts a record as repeated, if there is room for that. */
+  private boolean mayRepeat(Rr record) {
+    boolean fits = repeatedBytes + record.data().length <= MOST_REPEATED_BYTES;
+    repeatedBytes += fits ? record.data().length : 0;
+    return fits;
   }
 
   /** The highest go first, since they recur most and so get the short numbers. */
