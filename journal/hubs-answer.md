@@ -50,3 +50,15 @@ The prototype's seed 172 never cleared `misses-unanswered`. It could not be trac
 - A zone of which a new hub lacks a held name takes no new names until the origin is reached.
 - A related name that the origin never sends leaves a row of some 60 bytes at the hub, until that name comes.
 - Before its first seal, a hub can compare only the histories that it has. An origin that resumed from a snapshot of its memory can therefore fork unseen across a change of source.
+
+## A short bound was aged by another zone
+
+A hub's reply states one age for all of an origin's zones, that of the oldest. The hub hears of a zone with a long bound once a minute, so one with a bound of 20 s was stale at the outpost though it was current. A test had hidden this by allowing a minute.
+
+| option | verdict |
+|---|---|
+| Two ages in each reply, for the hub's whole and partial replicas. | A change of format, and a second clock for each origin at the outpost. |
+| Seal the zones with long bounds at each heartbeat. | They are the many, and an idle link would carry them all. |
+| Seal the zones with a bound of up to ten minutes at each heartbeat. | Chosen. Only those cost anything, about 100 bytes a beat on the near link. |
+
+`HubAnswersTest.aZoneWithAShortBoundIsNotAgedByAnother` has both mixes. The older test now allows 5 s beyond the oldest zone.

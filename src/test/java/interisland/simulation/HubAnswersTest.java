@@ -62,13 +62,15 @@ class HubAnswersTest {
     world.space.cutOff("earth", true);
     world.run(10 * MINUTE);
 
+    long oldestMs = 0;
     for (String name : List.of("www.med.earth.", "med.earth.", "www.library.earth.")) {
       assertThat(fetch("rover", name)).isLessThan(LIGHT_MS);
       Answer.Source atHub = look("hub", name).zones().getFirst();
       Answer.Source here = look("rover", name).zones().getFirst();
       assertThat(here.serial()).isEqualTo(atHub.serial());
-      // The oldest zone dates all, and the hub hears of each once a minute.
-      assertThat(here.ageMs()).isBetween(atHub.ageMs(), atHub.ageMs() + MINUTE);
+      // The oldest of the zones that the outpost has fetched dates all.
+      oldestMs = Math.max(oldestMs, atHub.ageMs());
+      assertThat(here.ageMs()).isBetween(atHub.ageMs(), oldestMs + 5 * SECOND);
     }
     fetch("rover", "typo.med.earth.");
     assertThat(look("rover", "typo.med.earth.").status()).isEqualTo(Status.NXDOMAIN);
@@ -103,6 +105,22 @@ class HubAnswersTest {
 
     BooleanSupplier stale = () -> look("rover", "www.med.earth.").zones().getFirst().stale();
     assertThat(world.runUntil(stale, 2 * MINUTE)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"med.earth.", "library.earth."})
+  void aZoneWithAShortBoundIsNotAgedByAnother(String apex) {
+    start(true, true);
+    fetch("rover", "www.med.earth.");
+    fetch("rover", "www.library.earth.");
+    order("earth", new OwnZoneCommand.SetBound(Name.of(apex), 20 * SECOND));
+    world.run(2 * MINUTE);
+
+    BooleanSupplier stale = () -> look("rover", "www." + apex).zones().getFirst().stale();
+    assertThat(world.runUntil(stale, 3 * MINUTE)).isFalse();
+
+    world.space.cutOff("earth", true);
+    assertThat(world.runUntil(stale, 25 * SECOND)).isTrue();
   }
 
   @Test

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * cannot be sure of, it leaves to the origin: the subscriber must then go round it.
  */
 final class HubOffer implements Offer, NameResolver {
+  /**
+   * Up to this bound, a zone's seals state its own age. The replies state that of the oldest zone,
+   * which the hub may hear of only once a minute.
+   */
+  private static final long SHORT_BOUND_MS = 600_000;
+
   private final StateContext replica;
   private final Subscriptions subscriptions;
   private final NameSubscriber subscriber;
@@ -110,7 +116,8 @@ final class HubOffer implements Offer, NameResolver {
   /** A zone that is held back gets no seal, so its last may still leave its age to the replies. */
   @Override
   public long confirmedAt(Zone zone, boolean last) {
-    return isHeldBack(zone) || (!last && zone.info().confirmedAt() < 0)
+    boolean follows = zone.info().confirmedAt() < 0 && zone.info().staleAfterMs() > SHORT_BOUND_MS;
+    return isHeldBack(zone) || (!last && follows)
         ? ZoneInfo.WITH_ORIGIN
         : Math.max(0, replica.time() - ageMs(zone));
   }
