@@ -44,3 +44,7 @@ Every new name counted as just used. Two million preloaded names would then have
 | refreshing all, of which 20,000 had changed | 6 minutes | 544 s | 7 ms |
 
 Earth's gateway peaked at 794 MiB, and Tharsis's at 579. All of 2,000 sampled answers were right. While the requests came in, Earth's state loop was the limit, and a quarter of its time was CBOR. A real resolver's 50 ms would be the limit long before that.
+
+## What a second reading found
+
+The table, the heaps, the stored counts and the taking over by a new leader were read for wrong dates and for state that differs after a restart. None was found. But the notes were freed only by a collection of the whole heap, which a gateway with a steady heap never starts. Each `resolver add`, or lead that was lost and won again, would have added 240 MB at two million names. A fetcher that ends with many names now asks for that collection.

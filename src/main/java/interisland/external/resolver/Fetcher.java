@@ -52,6 +52,12 @@ final class Fetcher {
   private static final long REFUSED_MS = Duration.ofHours(1).toMillis();
   private static final long GIVE_UP_MS = Duration.ofDays(2).toMillis();
 
+  /** The notes of so many names take about 12 MB. */
+  private static final int MANY_NAMES = 100_000;
+
+  /** By this long after its end, no query refers to a fetcher. */
+  private static final long LAST_REPLY_MS = 10_000;
+
   /** The sound replies are kept for at most this many names of which another type fails. */
   private static final int MAX_PARTLY_ANSWERED = 10_000;
 
@@ -60,6 +66,9 @@ final class Fetcher {
    * again.
    */
   private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until) {}
+
+  /** How many looks have succeeded, and when the last of them began. */
+  private record Successes(long count, long lastAt) {}
 
   private final LookQueues queues;
   private final LackingTypes lacking;
@@ -93,8 +102,7 @@ final class Fetcher {
   /** The number of the {@link OutsideCommand.Lead} under which this fetcher's commands count. */
   private final long lead;
 
-  private long successes;
-  private long succeededAt;
+  private Successes successes = new Successes(0, 0);
   private int failuresInARow;
   private @Nullable String trouble;
   private boolean closed;
@@ -248,6 +256,10 @@ final class Fetcher {
     queues.close();
     lacking.close();
     echoes.close();
+    if (zone.size() > MANY_NAMES) {
+      // Only a whole collection frees the notes, and the heap itself may never call for one.
+      replica.loop().schedule(LAST_REPLY_MS, () -> replica.background().execute(System::gc));
+    }
   }
 
   /**
@@ -320,7 +332,7 @@ final class Fetcher {
     }
     CompletableFuture<Boolean> confirmed = waiting == null ? new CompletableFuture<>() : waiting;
     Replies earlier = takeReplies(name);
-    long successesAtStart = successes;
+    Successes atStart = successes;
     return inquiry(name, window)
         .run(
             earlier.parts,
@@ -332,8 +344,7 @@ final class Fetcher {
                 return CompletableFuture.completedFuture(Agenda.Next.NEVER);
               }
               boolean extra = failure == null && finding.hasExpiredPart() && isExtra(failures);
-              Look look =
-                  new Look(name, now, zone.zone().verdict(name), earlier, successesAtStart, extra);
+              Look look = new Look(name, now, zone.zone().verdict(name), earlier, atStart, extra);
               if (failure != null) {
                 return look.fail(DnsClient.explain(failure));
               }
@@ -413,7 +424,7 @@ final class Fetcher {
     private final Entry entry;
     private final @Nullable Verdict held;
     private final long beganAt;
-    private final long successesAtStart;
+    private final Successes atStart;
 
     /**
      * False if the look repeated only the types that had failed, which says nothing of the
@@ -427,15 +438,18 @@ final class Fetcher {
     /** Whether a held name's address, alias or denial was confirmed and stored. */
     private boolean confirmed;
 
+    /** Whether the look had no reply that shows the resolver to work. */
+    private boolean failed;
+
     Look(
         Name name,
         Entry entry,
         @Nullable Verdict held,
         Replies earlier,
-        long successesAtStart,
+        Successes atStart,
         boolean extra) {
       this.extra = extra;
-      this.successesAtStart = successesAtStart;
+      this.atStart = atStart;
       this.name = name;
       this.entry = entry;
       this.held = held;
@@ -536,13 +550,20 @@ final class Fetcher {
     /** The tickets for the address of a name that is taken without it wait until A is given up. */
     private Verdict withWait(Verdict verdict) {
       boolean awaited = held == null || held.lists(Verdict.ADDRESS_AWAITED);
-      return Renewal.awaitingAddress(name, verdict, awaited && !hasFailedTooLong(entry));
+      return Renewal.awaitingAddress(name, verdict, awaited && !isAddressGivenUp());
+    }
+
+    /** While the resolver fails for all names, A is waited for as long as a new name is. */
+    private boolean isAddressGivenUp() {
+      return hasFailedTooLong(entry)
+          && (!failed
+              || atStart.lastAt - entry.failingSince() > patienceMs()
+              || replica.clock().now() - entry.failingSince() > GIVE_UP_MS);
     }
 
     private Agenda.Next succeed(Inquiry.Finding finding) {
       if (askedAll) {
-        successes++;
-        succeededAt = beganAt;
+        successes = new Successes(successes.count + 1, beganAt);
         endTrouble();
       }
       streaks.remove(name);
@@ -556,6 +577,7 @@ final class Fetcher {
     }
 
     CompletableFuture<Agenda.Next> fail(String cause) {
+      failed = true;
       if (!extra && ++failuresInARow >= FAILURES_AN_ALARM) {
         trouble =
             "%s failed %d times in a row, last for %s: %s. Held names are still served, and age"
@@ -600,12 +622,12 @@ final class Fetcher {
       long now = replica.clock().elapsed();
       Streak before = streaks.get(name);
       long since = before == null ? failingSince(now) : before.since();
-      streaks.put(name, new Streak(since, successesAtStart));
+      streaks.put(name, new Streak(since, atStart.count));
       if (entry.failingSince() == 0) {
         return commit(new OutsideCommand.Failed(zone.apex, name), retry());
       }
       // A success that came during this look may only mean that the resolver has just returned.
-      boolean othersWork = before != null && successesAtStart > before.successes();
+      boolean othersWork = before != null && atStart.count > before.successes();
       if (now - since > (othersWork ? patienceMs() : GIVE_UP_MS)) {
         streaks.remove(name);
         return commit(
@@ -663,7 +685,7 @@ final class Fetcher {
       long now = replica.clock().now();
       return confirmedAt != null
               && now - confirmedAt > bound() / 2
-              && now - succeededAt < bound() / 4
+              && now - successes.lastAt < bound() / 4
           ? renewal.apart(confirmedAt)
           : renewal;
     }

@@ -1851,6 +1851,30 @@ class OutsideTest {
     assertThat(island.partials.requestsSent()).isEqualTo(abroad ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"all return", "others return", "none returns"})
+  void anAwaitedAddressOutlastsAnOutageOfTheResolver(String end) {
+    publish(
+        "www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN AAAA fd00::1", "b.earth. 5 IN A 10.0.0.2");
+    broken.add("www.earth.A");
+    mars.ask("www.earth.");
+    fetch(mars, Type.AAAA, "www.earth.");
+    fetch(mars, "b.earth.");
+    broken.addAll(List.of("www.earth.", "b.earth."));
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(mars.tickets.open()).isOne();
+
+    switch (end) {
+      case "all return" -> broken.clear();
+      case "others return" -> broken.remove("b.earth.");
+      default -> passMinutes(2 * 24 * 60, mars);
+    }
+
+    assertThat(world.scheduler.runUntil(() -> mars.tickets.open() == 0, BOUND_MS)).isTrue();
+    assertThat(status("www.earth.", Type.A))
+        .isEqualTo(end.equals("all return") ? Status.OK : Status.UNKNOWN_TYPE);
+  }
+
   @Test
   void aNameWhoseAddressNeverComesIsTakenWithItsOtherRecords() {
     broken.add("www.earth.A");
