@@ -56,6 +56,10 @@ class Message:
         struct.pack_into("!H", wire, start - 2, len(wire) - start)
         self.counts[section] += 1
 
+    def add_edns(self) -> None:
+        self.wire += struct.pack("!BHHIH", 0, 41, 1232, 0, 0)
+        self.counts[3] += 1
+
     def finish(self, flags: int = ANSWER) -> bytes:
         struct.pack_into("!6H", self.wire, 0, 1, flags, *self.counts)
         return bytes(self.wire)

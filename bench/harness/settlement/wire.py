@@ -6,9 +6,20 @@ import struct
 from collections import defaultdict
 
 Sets = dict[tuple[str, str], list[str]]
-TYPES = {"A": 1, "CNAME": 5, "SOA": 6, "MX": 15, "TXT": 16, "SRV": 33, "OPT": 41, "TLSA": 52}
+TYPES = {
+    "A": 1,
+    "CNAME": 5,
+    "SOA": 6,
+    "MX": 15,
+    "TXT": 16,
+    "AAAA": 28,
+    "SRV": 33,
+    "OPT": 41,
+    "TLSA": 52,
+}
 KINDS = {number: kind for kind, number in TYPES.items()}
 # How many 16-bit numbers come before the target.
+FAMILIES = {"A": socket.AF_INET, "AAAA": socket.AF_INET6}
 NUMBERS = {"CNAME": 0, "MX": 1, "SRV": 3}
 
 
@@ -73,6 +84,8 @@ def read_reply(wire: bytes) -> tuple[int, Sets, dict[str, int], set[int]]:
                     read_name(wire, start + 2 * NUMBERS[kind])[0],
                 ]
             )
+        if kind in FAMILIES:
+            value = socket.inet_ntop(FAMILIES[kind], wire[start:at])
         if number < counts[0]:
-            sets[name, kind].append(socket.inet_ntoa(wire[start:at]) if kind == "A" else value)
+            sets[name, kind].append(value)
     return wire[3] & 15, sets, serials, errors
