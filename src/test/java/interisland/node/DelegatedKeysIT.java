@@ -80,7 +80,7 @@ class DelegatedKeysIT {
         write(
             "kea.json",
             """
-            {"DhcpDdns": {"ip-address": "127.0.0.1", "port": 53001,
+            {"DhcpDdns": {"ip-address": "127.0.0.1", "port": 53001, "dns-server-timeout": 30000,
               "tsig-keys": [{"name": "dhcp.", "algorithm": "HMAC-SHA256", "secret": "%s"}],
               "forward-ddns": {"ddns-domains": [{"name": "shop.earth.", "key-name": "dhcp.",
                 "dns-servers": [{"ip-address": "%s"}]}]}}}

@@ -65,7 +65,7 @@ class QueryLogIT {
     eventually(
         () -> {
           askForMegabytes();
-          assertThat(older).exists();
+          assertThat(List.of(older, log)).allMatch(Files::exists);
         });
     assertThat(List.of(Files.size(log), Files.size(older))).allMatch(size -> size <= 4 << 20);
     assertThat(read(older)).contains("before.shop.earth.");

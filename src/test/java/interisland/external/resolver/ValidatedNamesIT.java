@@ -10,6 +10,7 @@ import interisland.tools.lab.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A real Unbound validates one zone, and another island's hosts learn of that. */
@@ -43,9 +44,13 @@ class ValidatedNamesIT {
     }
   }
 
-  private static String flags(RunningLab lab, String... words) throws IOException {
-    eventually(() -> assertThat(lab.dig("tharsis-1", words)).containsAnyOf("NOERROR", "NXDOMAIN"));
-    return lab.dig("tharsis-1", words).replaceFirst("(?s).*?;; flags:([^;]*);.*", "$1");
+  private static String flags(RunningLab lab, String... words) {
+    var reply = new AtomicReference<String>();
+    eventually(() -> {
+      reply.set(lab.dig("tharsis-1", words));
+      assertThat(reply.get()).containsAnyOf("NOERROR", "NXDOMAIN");
+    });
+    return reply.get().replaceFirst("(?s).*?;; flags:([^;]*);.*", "$1");
   }
 
   private static String scenario(StockServer unbound) {

@@ -48,6 +48,8 @@ class ConjunctionIT {
 
   @Test
   void whatWasMissedIsCountedListedAndPinned(@TempDir Path folder) throws IOException {
+    // A lookup would count, so the status must tell when the replica has come.
+    eventually(() -> assertThat(atTharsis("status").out()).containsPattern("(?m)^earth\\. +1 "));
     eventually(() -> assertThat(lab.dig("tharsis-1", "films.library.earth")).contains("10.0.1.12"));
     lab.command("lab", "link", "down", "earth", "tharsis").ok();
     lab.dig("tharsis-1", "music.library.earth");
