@@ -1,5 +1,7 @@
 package interisland.node.config;
 
+import interisland.federation.plan.Plan;
+import java.util.Optional;
 import interisland.base.time.LabClock;
 import interisland.dns.Name;
 import interisland.federation.plan.Contact;
@@ -109,8 +111,16 @@ public record Scenario(
   /** A contact as the emulator knows it. */
   public record NoisyContact(Contact contact, Noise noise) {}
 
-  /** One way of a link. */
-  public record Direction(String from, String to) {}
+  /**
+   * One way of a link.
+   *
+   * @param via the link's name, or empty if the two have only one
+   */
+  public record Direction(String from, String to, String via) {
+    public static Direction of(Contact contact) {
+      return new Direction(contact.from(), contact.to(), contact.via());
+    }
+  }
 
   public static Scenario read(Path file) {
     return Section.read(file, Scenario::read);
@@ -153,7 +163,7 @@ public record Scenario(
                 section ->
                     (section.flag("announced", true) ? announced : unannounced)
                         .addAll(plan.blackouts(section))));
-    return new Scenario(
+    Scenario scenario = new Scenario(
         top.file().toAbsolutePath(),
         top.optional("speed").map(v -> v.number(MIN_SPEED, LabClock.MAX_SPEED)).orElse(1.0),
         top.flag("seeded", true),
@@ -163,6 +173,11 @@ public record Scenario(
         PlanKeys.all(top, "contacts", section -> noisy(plan, section)),
         List.copyOf(announced),
         List.copyOf(unannounced));
+    Optional<String> fault = new Plan(scenario.plan(0)).fault();
+    if (fault.isPresent()) {
+      throw top.fault(fault.get());
+    }
+    return scenario;
   }
 
   private static Island island(String name, Section section, Suffixes suffixes) {
@@ -199,9 +214,6 @@ public record Scenario(
   }
 
   private static List<NoisyContact> noisy(PlanKeys plan, Section section) {
-    if (section.optional("via").isPresent()) {
-      throw section.key("via").fault("a lab has one link between two parties");
-    }
     Noise noise =
         new Noise(
             share(section, "loss"),
@@ -233,7 +245,7 @@ public record Scenario(
   /** Every direction that has a contact, in the file's order. */
   public List<Direction> directions() {
     return contacts.stream()
-        .map(noisy -> new Direction(noisy.contact().from(), noisy.contact().to()))
+        .map(noisy -> Direction.of(noisy.contact()))
         .distinct()
         .toList();
   }

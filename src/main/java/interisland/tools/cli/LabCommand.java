@@ -1,5 +1,6 @@
 package interisland.tools.cli;
 
+import interisland.federation.plan.Channel;
 import interisland.base.health.Refusal;
 import interisland.base.time.LabClock;
 import interisland.node.config.Scenario;
@@ -182,7 +183,7 @@ final class LabCommand {
       rows.add(
           Stream.of(
                   link.from(),
-                  link.to(),
+                  Channel.key(link.to(), link.via()),
                   state,
                   link.bundles(),
                   link.bytes(),
@@ -223,32 +224,42 @@ final class LabCommand {
   /** {@code interisland lab link}. */
   @Command(name = "link", description = "Begin or end an outage that the plan does not announce.")
   static final class LinkCommand {
+    /** The links that an order is about. */
+    static final class Ends {
+      @Parameters(index = "0", paramLabel = "A")
+      String one = "";
+
+      @Parameters(index = "1", paramLabel = "B")
+      String other = "";
+
+      @Option(names = "--via", paramLabel = "LINK", description = "Only this one of their links.")
+      String via = "";
+    }
+
     @Command(description = "Drop everything that A and B send each other.")
     void down(
-        @Parameters(paramLabel = "A") String one,
-        @Parameters(paramLabel = "B") String other,
+        @Mixin Ends ends,
         @Mixin Folder folder,
         @Mixin Output output)
         throws IOException {
-      set(folder, one, other, true, output);
+      set(folder, ends, true, output);
     }
 
     @Command(description = "Let the link between A and B follow the plan again.")
     void up(
-        @Parameters(paramLabel = "A") String one,
-        @Parameters(paramLabel = "B") String other,
+        @Mixin Ends ends,
         @Mixin Folder folder,
         @Mixin Output output)
         throws IOException {
-      set(folder, one, other, false, output);
+      set(folder, ends, false, output);
     }
 
-    private static void set(Folder folder, String one, String other, boolean down, Output output)
+    private static void set(Folder folder, Ends ends, boolean down, Output output)
         throws IOException {
-      folder.lab().setLinkDown(one, other, down);
+      folder.lab().setLinkDown(ends.one, ends.other, ends.via, down);
       output.result(
-          Map.of("between", List.of(one, other), "down", down),
-          () -> "The link between %s and %s is %s.".formatted(one, other, down ? "down" : "up"));
+          Map.of("between", List.of(ends.one, ends.other), "down", down),
+          () -> "The link between %s and %s is %s.".formatted(ends.one, Channel.key(ends.other, ends.via), down ? "down" : "up"));
     }
   }
 }

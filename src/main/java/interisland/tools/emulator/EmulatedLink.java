@@ -88,10 +88,11 @@ final class EmulatedLink implements AutoCloseable {
     }
   }
 
-  /** Whether the link runs between these two, either way. */
-  boolean joins(String one, String other) {
-    return List.of(config.from(), config.to()).equals(List.of(one, other))
-        || List.of(config.from(), config.to()).equals(List.of(other, one));
+  /** Whether the link runs between these two, either way, and has this name if one is given. */
+  boolean joins(String one, String other, String via) {
+    List<String> ends = List.of(config.way().from(), config.way().to());
+    return (ends.equals(List.of(one, other)) || ends.equals(List.of(other, one)))
+        && (via.isEmpty() || via.equals(config.way().via()));
   }
 
   synchronized void setDown(boolean down) {
@@ -100,8 +101,9 @@ final class EmulatedLink implements AutoCloseable {
 
   synchronized LinkReport report() {
     return new LinkReport(
-        config.from(),
-        config.to(),
+        config.way().from(),
+        config.way().to(),
+        config.way().via(),
         bundles,
         bytes,
         spareBytes,

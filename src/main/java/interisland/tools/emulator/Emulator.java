@@ -17,6 +17,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,7 +52,7 @@ public final class Emulator implements AutoCloseable {
     LongAdder heldBytes = new LongAdder();
     for (EmulatorConfig.Link spec : config.links()) {
       EmulatedLink link =
-          new EmulatedLink(spec, LinkModel.of(scenario, spec.from(), spec.to()), clock, heldBytes);
+          new EmulatedLink(spec, LinkModel.of(scenario, spec.way()), clock, heldBytes);
       links.add(link);
       start(link::receive);
       link.downlinks().forEach(downlink -> start(downlink::deliver));
@@ -78,7 +79,7 @@ public final class Emulator implements AutoCloseable {
         });
   }
 
-  /** {@code GET /v1/links}, and {@code POST /v1/links/A/B/down} or {@code up}. */
+  /** {@code GET /v1/links}, and {@code POST /v1/links/A/B/down} or {@code up}, where {@code ?via=NAME} picks one of several links. */
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       List<String> path = List.of(exchange.getRequestURI().getPath().split("/", -1));
@@ -90,8 +91,9 @@ public final class Emulator implements AutoCloseable {
       } else if (!isAuthorized(exchange)) {
         reply(exchange, 401, Map.of("error", "this needs the lab's token"));
       } else {
+        String via = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "").replaceFirst("^via=", "");
         List<EmulatedLink> chosen =
-            links.stream().filter(link -> link.joins(path.get(3), path.get(4))).toList();
+            links.stream().filter(link -> link.joins(path.get(3), path.get(4), via)).toList();
         chosen.forEach(link -> link.setDown(path.get(5).equals("down")));
         reply(exchange, 200, chosen.stream().map(EmulatedLink::report).toList());
       }

@@ -1,5 +1,6 @@
 package interisland.tools.emulator;
 
+import interisland.node.config.Scenario;
 import interisland.node.config.Addresses;
 import interisland.node.config.Section;
 import java.net.InetSocketAddress;
@@ -25,7 +26,7 @@ public record EmulatorConfig(
 
   /** One direction: what arrives at {@code listen} goes to every address in {@code deliver}. */
   public record Link(
-      String from, String to, InetSocketAddress listen, List<InetSocketAddress> deliver) {}
+      Scenario.Direction way, InetSocketAddress listen, List<InetSocketAddress> deliver) {}
 
   public static EmulatorConfig read(Path file) {
     return Section.read(
@@ -42,8 +43,8 @@ public record EmulatorConfig(
 
   private static Link link(Section section) {
     return new Link(
-        section.key("from").text(),
-        section.key("to").text(),
+        new Scenario.Direction(section.key("from").text(),
+        section.key("to").text(), section.optional("via").map(Section.Value::text).orElse("")),
         section.key("listen").address(),
         section.list("deliver", Section.Value::address));
   }
@@ -60,11 +61,15 @@ public record EmulatorConfig(
   }
 
   private static Map<String, Object> entry(Link link) {
-    return new TreeMap<>(
+    Map<String, Object> entry = new TreeMap<>(
         Map.of(
-            "from", link.from(),
-            "to", link.to(),
+            "from", link.way().from(),
+            "to", link.way().to(),
             "listen", Addresses.format(link.listen()),
             "deliver", Addresses.format(link.deliver())));
+    if (!link.way().via().isEmpty()) {
+      entry.put("via", link.way().via());
+    }
+    return entry;
   }
 }

@@ -1,5 +1,6 @@
 package interisland.tools.emulator;
 
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Window;
 import interisland.node.config.Blackout;
 import interisland.node.config.Scenario;
@@ -67,15 +68,16 @@ public final class LinkModel {
   }
 
   /** One direction of a scenario, with randomness of its own, so that directions can run apart. */
-  public static LinkModel of(Scenario scenario, String from, String to) {
-    Predicate<Blackout> here = blackout -> blackout.from().equals(from) && blackout.to().equals(to);
+  public static LinkModel of(Scenario scenario, Scenario.Direction way) {
+    Predicate<Blackout> here = blackout -> blackout.from().equals(way.from()) && blackout.to().equals(way.to());
+    String name = way.from() + " " + Channel.key(way.to(), way.via());
     return new LinkModel(
         scenario.contacts().stream()
-            .filter(noisy -> noisy.contact().from().equals(from) && noisy.contact().to().equals(to))
+            .filter(noisy -> Scenario.Direction.of(noisy.contact()).equals(way))
             .toList(),
         scenario.announced().stream().filter(here).toList(),
         scenario.unannounced().stream().filter(here).toList(),
-        new SplittableRandom(scenario.seed() * 1_000_003 + (from + " " + to).hashCode()));
+        new SplittableRandom(scenario.seed() * 1_000_003 + name.hashCode()));
   }
 
   /**

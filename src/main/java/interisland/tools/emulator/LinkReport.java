@@ -1,10 +1,13 @@
 package interisland.tools.emulator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One direction's entry in {@code GET /v1/links}.
  *
+ * @param via the link's name, which is left out if the two have only one
  * @param bundles the datagrams offered, dropped ones included
  * @param bytes their payload bytes
  * @param spareBytes the part of those that was spare repair
@@ -16,6 +19,7 @@ import java.util.Map;
 public record LinkReport(
     String from,
     String to,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String via,
     long bundles,
     long bytes,
     long spareBytes,
@@ -24,4 +28,8 @@ public record LinkReport(
     int inFlight,
     boolean open,
     boolean down,
-    boolean overdue) {}
+    boolean overdue) {
+  public LinkReport {
+    via = Objects.requireNonNullElse(via, "");
+  }
+}

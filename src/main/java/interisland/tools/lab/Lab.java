@@ -1,5 +1,6 @@
 package interisland.tools.lab;
 
+import interisland.federation.plan.Channel;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
@@ -126,16 +127,24 @@ public final class Lab {
 
   /** Begins or ends an outage, in both directions, that the plan does not announce. */
   public void setLinkDown(String one, String other, boolean down) throws IOException {
+    setLinkDown(one, other, "", down);
+  }
+
+  /** Does so on the link of that name alone, unless that is empty. */
+  public void setLinkDown(String one, String other, String via, boolean down) throws IOException {
+    if (!via.isEmpty() && !Channel.isName(via)) {
+      throw Refusal.invalid("a link's name has small letters, digits and hyphens");
+    }
     String path =
-        "/v1/links/%s/%s/%s"
-            .formatted(Labels.check(one), Labels.check(other), down ? "down" : "up");
+        "/v1/links/%s/%s/%s?via=%s"
+            .formatted(Labels.check(one), Labels.check(other), down ? "down" : "up", via);
     int changed = 0;
     for (ApiClient emulator : emulators(endpoints().emulators())) {
       changed += emulator.post(path, new byte[0]).body().size();
     }
     if (changed == 0) {
       throw new Refusal(
-          Refusal.Reason.NOT_FOUND, "the scenario has no contact between " + one + " and " + other);
+          Refusal.Reason.NOT_FOUND, "the scenario has no contact between " + one + " and " + Channel.key(other, via));
     }
   }
 

@@ -1,5 +1,6 @@
 package interisland.tools.lab;
 
+import interisland.federation.plan.Channel;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.LabClock;
@@ -208,7 +209,7 @@ final class LabLayout {
     uplinks.forEach(
         (direction, spot) -> {
           if (direction.from().equals(party)) {
-            neighbours.put(direction.to(), List.of(spot.reach()));
+            neighbours.put(Channel.key(direction.to(), direction.via()), List.of(spot.reach()));
           }
         });
     return new NodeFile(
@@ -241,7 +242,7 @@ final class LabLayout {
           if (name.equals(emulatorOf.get(way.to()))) {
             links.add(
                 new EmulatorConfig.Link(
-                    way.from(), way.to(), spot.bind(), requireNonNull(receivers.get(way.to()))));
+                    way, spot.bind(), requireNonNull(receivers.get(way.to()))));
           }
         });
     Supplier<String> config =

@@ -41,6 +41,15 @@ class ScenarioTest {
   }
 
   @Test
+  void eachNamedLinkHasItsOwnDirectionsAndAllMustBeNamed() throws IOException {
+    String second = TEXT.substring(TEXT.indexOf("[[contacts]]")) + "via = 'thin'\n";
+    assertThat(read(TEXT + "via = 'wide'\n" + second).directions())
+        .extracting(Scenario.Direction::via)
+        .containsExactly("wide", "wide", "thin", "thin");
+    assertThatThrownBy(() -> read(TEXT + second)).hasMessageContaining("must all have a `via`");
+  }
+
+  @Test
   void readsFades() throws IOException {
     Scenario scenario = read(TEXT.replace("loss = 0.01", "fade = 0.05\nfade_s = 0.3"));
     assertThat(scenario.contacts().getFirst().noise().fades())

@@ -1,5 +1,6 @@
 package interisland.tools.emulator;
 
+import interisland.node.config.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,7 +50,7 @@ class EmulatorTest {
         ExecutorService threads = Executors.newCachedThreadPool()) {
       InetSocketAddress http = ports.next();
       EmulatorConfig.Link link =
-          new EmulatorConfig.Link("a", "b", ports.next(), List.of(address(one), address(other)));
+          new EmulatorConfig.Link(new Scenario.Direction("a", "b", ""), ports.next(), List.of(address(one), address(other)));
       EmulatorConfig config =
           new EmulatorConfig(
               scenario, folder.resolve("clock"), http, "secret", List.of(), List.of(link));

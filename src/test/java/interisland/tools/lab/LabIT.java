@@ -45,6 +45,34 @@ class LabIT {
   }
 
   @Test
+  void oneOfTwoLinksCanBeCutAndTheOtherTakesOver() throws Exception {
+    String scenario =
+        "speed = 10\n"
+            + ALONE
+            + "[islands.ship]\nnodes = 1\nreplicate = ['earth.']\n"
+            + contact("earth", "ship", 0, 100_000, 0.3)
+            + "via = 'vsat'\n"
+            + contact("earth", "ship", 0, 100_000, 0.3)
+            + "via = 'iridium'\nbackup = true\n";
+    try (RunningLab lab = RunningLab.up("two-lab-links", scenario)) {
+      assertThat(lab.command("lab", "link", "down", "earth", "ship", "--via=radio").err())
+          .contains("no contact between earth and ship/radio");
+      lab.command("lab", "link", "down", "earth", "ship", "--via=vsat").ok();
+      assertThat(lab.command("lab", "status").ok())
+          .containsPattern("ship/vsat +down")
+          .containsPattern("ship/iridium +open");
+
+      lab.nsupdate("earth-1", "earth.", "update add far.earth. 60 A 10.1.1.1").ok();
+      eventually(() -> assertThat(lab.dig("ship-1", "far.earth.")).contains("10.1.1.1"));
+      eventually(() -> assertThat(lab.command("status", "--island=earth").out()).contains("link-down ship/vsat"));
+
+      lab.command("lab", "link", "up", "earth", "ship").ok();
+      eventually(
+          () -> assertThat(lab.command("status", "--island=earth").out()).contains("earth-1").doesNotContain("link-down"));
+    }
+  }
+
+  @Test
   void aSkipDeliversWhatIsInFlightAndAgesAnswers() throws Exception {
     String scenario =
         ALONE
