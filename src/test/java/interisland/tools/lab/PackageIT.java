@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.store.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,11 +13,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PackageIT {
   @TempDir static Path elsewhere;
+  private static Path archive;
 
   @BeforeAll
   static void unpack() {
     Release.LAST.require();
-    Path archive = Path.of(Shell.run("packaging/build").ok().strip()).toAbsolutePath();
+    archive = Path.of(Shell.run("packaging/build").ok().strip()).toAbsolutePath();
     Shell.run("tar", "-xzf", archive, "-C", elsewhere, "--strip-components=1").ok();
   }
 
@@ -31,6 +33,11 @@ class PackageIT {
     assertThat(elsewhere.resolve("lib/start.log"))
         .as("version 0.1 would take it to mean that the cache is its own")
         .doesNotExist();
+  }
+
+  @Test
+  void itsProgramsShareOneRocksDb() throws IOException {
+    assertThat(Files.size(archive)).isLessThan(130_000_000);
   }
 
   @Test
