@@ -1,12 +1,14 @@
 package interisland.dtn.link;
 
+import static interisland.dtn.link.Transmitter.BUSY_POLL_MS;
+import static interisland.dtn.link.Transmitter.POLL_MS;
+
 import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
-import interisland.dtn.bundle.Bundle;
 import interisland.dtn.link.coding.CodingMemory;
 import interisland.dtn.link.coding.Encoder;
 import interisland.dtn.link.custody.Custody;
@@ -23,27 +25,16 @@ import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.hop.Backlog;
 import interisland.dtn.link.hop.HopReceiver;
 import interisland.dtn.link.hop.HopSender;
-import interisland.dtn.link.pacing.Batcher;
-import interisland.dtn.link.pacing.Budget;
-import interisland.dtn.link.pacing.Pacer;
 import interisland.dtn.link.pacing.Rations;
 import interisland.dtn.link.routing.LinkChoice;
 import interisland.dtn.link.routing.Outages;
 import interisland.dtn.link.routing.Timing;
 import interisland.dtn.link.routing.Topology;
-import interisland.dtn.link.routing.Ways;
 import interisland.dtn.link.wire.ConvergenceLayer;
-import interisland.dtn.link.wire.ConvergenceLayer.Carrier;
-import interisland.dtn.link.wire.Overhead;
-import interisland.federation.plan.Channel;
 import interisland.federation.plan.Leg;
-import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
-import interisland.federation.trust.Keyring;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +47,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -98,9 +88,6 @@ public final class Link {
 
   private static final AlarmKind LOSSY = AlarmKind.LINK_LOSSY;
 
-  private static final long BUSY_POLL_MS = 10;
-  private static final long POLL_MS = 100;
-  private static final long CAPPED_POLL_MS = 2000;
   private static final long REST_MS = 3 * Encoder.MAX_AGE_MS;
 
   /** A silent neighbour with nothing due rests this long for each one that is silent. */
@@ -137,11 +124,9 @@ public final class Link {
   private final LinkChoice choice;
   private final Agenda agenda = new Agenda();
   private final Hearsay hearsay = new Hearsay();
-  private final OwnFault ownFault = new OwnFault();
-  private final Map<String, Pacer> pacers = new HashMap<>();
-  private final Map<String, Batcher> batchers = new HashMap<>();
-  private final Map<String, Budget> budgets = new HashMap<>();
-  private final Set<Budget> spent = new LinkedHashSet<>();
+  private final Caps caps;
+  private final Transmitter transmitter;
+  private final Probes probes;
   private final Rations rations = new Rations();
   private final Set<String> doubted = new HashSet<>();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -158,9 +143,6 @@ public final class Link {
   private long tickAt = Long.MAX_VALUE;
   private long tickedAt;
 
-  /** See {@link Frame.Acceptance}. It is 0 until it is needed. */
-  private int run;
-
   public Link(Topology topology, Custody custody, Keeper keeper, Surroundings node) {
     this.topology = topology;
     this.custody = custody;
@@ -170,10 +152,15 @@ public final class Link {
     this.outages = new Outages(topology.self(), node.clock(), this::isOneWay);
     this.backlog = new Backlog(topology, node.clock(), outages, rations);
     this.envelopes = new BundleFraming(node.alarms(), node.random(), this::examine);
-    this.choice = new LinkChoice(topology, node.clock(), node.alarms(), new Echoes());
-    node.wire().greetWith(party -> forConnection(party, new Frame.Probe(false)));
+    LinkContext context = new Context();
+    this.caps = new Caps(context, node, custody, backlog, rations);
+    this.transmitter = new Transmitter(context, node, envelopes, caps, this::reportProgress);
+    this.probes = new Probes(context, node, custody, keeper, caps, transmitter);
+    this.choice = new LinkChoice(topology, node.clock(), node.alarms(), probes);
+    node.wire().greetWith(party -> transmitter.forConnection(party, new Frame.Probe(false)));
     node.wire()
-        .challengeWith((party, challenge) -> forConnection(party, new Frame.Check(challenge)));
+        .challengeWith(
+            (party, challenge) -> transmitter.forConnection(party, new Frame.Check(challenge)));
     custody.onReplaced(backlog::withdraw);
     node.loop().repeat(PROGRESS_MS, this::tidy);
   }
@@ -210,8 +197,7 @@ public final class Link {
         .execute(
             () -> {
               leading = true;
-              budgets.clear();
-              spent.clear();
+              caps.forgetSpending();
               progress = new ProgressDraft();
               reportedSilent = snapshot.silent();
               Map<String, List<Flight>> flights =
@@ -241,9 +227,8 @@ public final class Link {
               if (avoiding) {
                 replan();
               }
-              batchers.clear();
-              pacers.values().forEach(Pacer::dropHeld);
-              ownFault.dismissAll();
+              transmitter.dropHeld();
+              probes.stopLeading();
               neighbours
                   .values()
                   .forEach(neighbour -> neighbour.sender = newSender(neighbour.name));
@@ -280,7 +265,7 @@ public final class Link {
   /** How many more bytes of ours could leave for there within seconds. Any thread may call. */
   public long room(String destination, int priority) {
     // Changes that are written later share one message.
-    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, priority)
+    return priority >= Packet.BULK_PRIORITY && caps.holds(destination, priority)
         ? 0
         : backlog.room(destination, priority);
   }
@@ -290,15 +275,9 @@ public final class Link {
    * call.
    */
   public Optional<String> openWay(String destination, int priority) {
-    return priority >= Packet.BULK_PRIORITY && isHeldByCap(destination, Packet.REPLY_PRIORITY)
+    return priority >= Packet.BULK_PRIORITY && caps.holds(destination, Packet.REPLY_PRIORITY)
         ? Optional.empty()
         : backlog.openWay(destination, priority);
-  }
-
-  /** Whether such packets would leave by a link of ours whose cap binds. */
-  private boolean isHeldByCap(String destination, int priority) {
-    return !rations.isEmpty()
-        && backlog.custodian(destination, priority).filter(rations::binds).isPresent();
   }
 
   /** How many of a lane's packets wait to leave. Any thread may call. */
@@ -306,14 +285,9 @@ public final class Link {
     return backlog.count(lane);
   }
 
-  /** Whether a cap on the way there has only its urgent share left. Any thread may call. */
+  /** See {@link Caps#isRationed}. Any thread may call. */
   public boolean isRationed(String destination) {
-    return rations.awaitsWord(destination, node.clock().now())
-        || (!rations.isEmpty()
-            && backlog
-                .custodian(destination)
-                .filter(next -> backlog.isCapped(next, destination))
-                .isPresent());
+    return caps.isRationed(destination);
   }
 
   /** Whether a cap beyond our own link is known to bind on the way there. Any thread may call. */
@@ -363,7 +337,7 @@ public final class Link {
   private void aimElsewhere(Neighbour neighbour, long roundTripMs, long now) {
     Window window = neighbour.timing.window(now).orElse(null);
     if (window != null && neighbour.isAimedBlind() && neighbour.aim.moveOn(roundTripMs, now)) {
-      node.wire().silent(wireName(window));
+      node.wire().silent(transmitter.wireName(window));
     }
   }
 
@@ -388,13 +362,13 @@ public final class Link {
       return Optional.empty();
     }
     Neighbour neighbour = neighbour(opened.neighbour());
-    ownFault.heardHere(neighbour.name, now);
+    probes.heardHere(neighbour, now);
     if (leading) {
       hearsay.had(opened);
-      countAcknowledgement(neighbour, now);
+      caps.countAcknowledgement(neighbour, now);
     } else {
       hearsay.noteOn(opened).ifPresent(keeper::tellLeader);
-      tryForLeader(neighbour, now);
+      probes.tryForLeader(neighbour, now);
     }
     if (opened.frame() instanceof Frame.Echo echo && choice.knows(neighbour.name, echo.via())) {
       node.wire().cameBy(echo.via(), true);
@@ -429,41 +403,9 @@ public final class Link {
       neighbour.heard(note.tag(), now);
       note.frames().forEach(frame -> take(neighbour, frame, note.tag(), 0, now));
     }
-    if (!neighbour.sender.isSilent()) {
-      return;
+    if (neighbour.sender.isSilent()) {
+      probes.heardByFollower(neighbour, passLead, now);
     }
-    if (ownFault.heardByFollower(neighbour.name, neighbour.timing, now)) {
-      passLead.run();
-    } else {
-      for (String witness : ownFault.toProbe(neighbour.name, this::isWitness, now)) {
-        neighbour(witness).owe(new Frame.Probe(false));
-        activate(neighbour(witness), BUSY_POLL_MS);
-      }
-    }
-  }
-
-  /** Only the leader counts a cap, so a follower sends nothing under one. */
-  private void tryForLeader(Neighbour neighbour, long now) {
-    Window window = isSilent(neighbour) ? neighbour.timing.window(now).orElse(null) : null;
-    if (window != null
-        && !window.isCapped()
-        && !keeper.isFull()
-        && Pacer.isUsable(window, now, node.clock().speed())
-        && ownFault.takeTrial(neighbour.name, window, now)) {
-      forConnection(neighbour.name, OwnFault.TRIAL)
-          .forEach(datagram -> node.wire().answer(wireName(window), datagram));
-    }
-  }
-
-  private boolean isSilent(Neighbour neighbour) {
-    return leading ? neighbour.sender.isSilent() : custody.silent().contains(neighbour.name);
-  }
-
-  /** See {@link OwnFault}. */
-  private boolean isWitness(String party) {
-    return topology.knows(party)
-        && node.wire().hasLearntAddress(node.wire().linkTo(party, ""))
-        && !neighbour(party).sender.isSilent();
   }
 
   private void take(Neighbour neighbour, Frame frame, byte[] tag, int bytes, long now) {
@@ -473,42 +415,18 @@ public final class Link {
     } catch (MalformedException e) {
       envelopes.complain(neighbour.name, String.valueOf(e.getMessage()), now);
     }
-    if (!isSilent(neighbour)) {
-      ownFault.dismiss(neighbour.name);
-    } else if (leading && frame.equals(OwnFault.TRIAL_ANSWER)) {
-      ownFault.trialAnswered(neighbour.name, now);
-      neighbour.sender.probeNow();
-    }
-    if ((frame instanceof Frame.Invitation || frame instanceof Frame.Summons) && !keeper.isFull()) {
-      // The way that we use may be the one that has failed.
-      Ways.all(topology, neighbour.name, now)
-          .forEach(way -> sendAside(neighbour, way, new Frame.Probe(true), now));
-    }
+    probes.take(neighbour, frame, now);
     if (frame instanceof Frame.Mark mark) {
       neighbour.owe(new Frame.Count(mark, envelopes.wireBytesFrom(neighbour.name), now));
-    } else if (frame instanceof Frame.Invitation) {
-      answerOutsidePlan(neighbour, neighbour.name, now);
-    } else if (frame instanceof Frame.Summons(long via, long until, int unlessRun)) {
-      topology
-          .name(via)
-          .filter(_ -> now < until && (run == 0 || run != unlessRun))
-          .ifPresent(party -> answerOutsidePlan(neighbour, party, now));
     } else if (frame instanceof Frame.Echo echo && leading) {
       choice.heard(neighbour.name, echo);
-    } else if (frame instanceof Frame.Ration(long destination, long forMs)) {
-      topology
-          .name(destination)
-          .filter(name -> backlog.plansCap(neighbour.name, name, now))
-          .ifPresent(name -> rations.heard(neighbour.name, name, now + forMs));
-    } else if (frame instanceof Frame.Probe(boolean answer)
-        && answer
-        && isWitness(neighbour.name)) {
-      ownFault.witnessAnswered(now);
+    } else if (frame instanceof Frame.Ration ration) {
+      caps.heard(neighbour, ration, now);
     }
-    if (!isData(frame)) {
+    if (!frame.isData()) {
       activate(neighbour, BUSY_POLL_MS);
     } else if (neighbour.receiver.hasWork()) {
-      activate(neighbour, pollMs(neighbour.receiver.waitMs(now)));
+      activate(neighbour, transmitter.pollMs(neighbour.receiver.waitMs(now)));
     }
   }
 
@@ -547,7 +465,6 @@ public final class Link {
     return topology.routes().plan().isOneWay(leg, node.clock().now());
   }
 
-  /** Has the neighbour visited within so much real time. */
   private void activate(Neighbour neighbour, long withinMs) {
     agenda.visitBy(neighbour.name, realMs() + withinMs);
     tickIn(withinMs);
@@ -562,16 +479,11 @@ public final class Link {
   }
 
   private long realMs() {
-    return node.loop().nanos() / 1_000_000;
+    return realMs(node.loop());
   }
 
-  private static boolean isData(Frame frame) {
-    return frame instanceof Frame.Source
-        || frame instanceof Frame.Lone
-        || frame instanceof Frame.Once
-        || frame instanceof Frame.Batch
-        || frame instanceof Frame.Repair
-        || frame instanceof Frame.Spare;
+  static long realMs(Loop loop) {
+    return loop.nanos() / 1_000_000;
   }
 
   private Neighbour neighbour(String name) {
@@ -646,7 +558,7 @@ public final class Link {
     }
     for (int sent = 0; !turns.isEmpty() && sent < MAX_BURST; ) {
       Neighbour neighbour = turns.remove();
-      long wait = sendOne(neighbour, now);
+      long wait = transmitter.sendOne(neighbour, now);
       if (wait == 0) {
         sent++;
         turns.add(neighbour);
@@ -680,10 +592,10 @@ public final class Link {
           .timing
           .window(now)
           .filter(used -> used.to().equals(neighbour.name) || !carriesForOthers(used.to(), now))
-          .map(this::wireName)
+          .map(transmitter::wireName)
           .ifPresent(node.wire()::silent);
     }
-    waiting.forEach(lane -> tellOfCap(neighbour, lane, now));
+    waiting.forEach(lane -> caps.tellPrevious(neighbour, lane, now));
     boolean known = topology.knows(neighbour.name);
     if (!known && !waiting.isEmpty()) {
       envelopes.complain(neighbour.name, "packets wait for it, but it has no key", now);
@@ -701,46 +613,9 @@ public final class Link {
     }
   }
 
-  /** What the wire calls the far end of a contact. */
-  private String wireName(Window window) {
-    return node.wire().linkTo(window.to(), window.channel().via());
-  }
-
   private boolean needsKeepalives(String party) {
     Neighbour known = neighbours.get(party);
-    return node.wire().needsKeepalives(node.wire().linkTo(party, known == null ? "" : known.via));
-  }
-
-  private Pacer pacer(Window window) {
-    return pacers.computeIfAbsent(window.link(), _ -> new Pacer());
-  }
-
-  /**
-   * A stream is read in order, so only its source can keep a cap's share for misses, or send the
-   * rest by another way. The word goes back to it from hop to hop.
-   */
-  private void tellOfCap(Neighbour next, CustodyQueue lane, long now) {
-    Window window = next.timing.window(now).filter(Window::isCapped).orElse(null);
-    if ((window == null && rations.isEmpty())
-        || lane.priority() < Packet.REPLY_PRIORITY
-        || lane.previous().equals(topology.self())
-        || lane.previous().equals(next.name)
-        || !topology.knows(lane.previous())
-        || !topology.has(lane.destination())) {
-      return;
-    }
-    long replies = lane.priority() == Packet.REPLY_PRIORITY ? backlog.count(lane) : 0;
-    long until =
-        Math.max(
-            rations.beyondUntil(next.name, lane.destination()),
-            window == null ? 0 : budget(window).easesAt(window, replies, now));
-    Neighbour previous = neighbour(lane.previous());
-    if (until > now
-        && previous.timing.window(now).isPresent()
-        && rations.takeTelling(lane, custody.next(lane), now)) {
-      previous.tell(new Frame.Ration(topology.number(lane.destination()), until - now));
-      activate(previous, 0);
-    }
+    return probes.needsKeepalives(party, known == null ? "" : known.via);
   }
 
   private boolean carriesForOthers(String agent, long now) {
@@ -750,53 +625,9 @@ public final class Link {
         .anyMatch(window -> window.to().equals(agent));
   }
 
-  /** Sends a small frame by a way that is not in use, if its contact and cap allow that now. */
-  private void sendAside(Neighbour neighbour, Route way, Frame frame, long now) {
-    Window window = topology.firstWindow(way).orElse(null);
-    if (window != null
-        && neighbour.timing.window(now).filter(used -> used.to().equals(window.to())).isEmpty()) {
-      var _ = sendAside(neighbour, window, frame, now);
-    }
-  }
-
-  /** Returns whether the contact's times, and the record of its cap, allowed that. */
-  private boolean sendAside(Neighbour neighbour, Window window, Frame frame, long now) {
-    if (!leading
-        || !topology.knows(neighbour.name)
-        || !Pacer.isUsable(window, now, node.clock().speed())
-        || (window.isCapped() && !budget(window).isRecorded(window, now))) {
-      return false;
-    }
-    byte[] bundle =
-        bundle(neighbour, neighbour.voices(topology.keyring(), frame).getFirst(), frame, now);
-    pacer(window).sent(window, bundle.length);
-    BooleanSupplier paid = () -> pay(window, bundle.length, now);
-    if (frame instanceof Frame.Echo echo && !echo.answer()) {
-      node.wire().search(wireName(window), bundle, paid);
-    } else {
-      node.wire().sendPaid(wireName(window), bundle, true, paid);
-    }
-    return true;
-  }
-
-  private final class Echoes implements LinkChoice.Outlet {
-    @Override
-    public boolean send(Window window, Frame.Echo echo) {
-      long now = node.clock().now();
-      return !(window.isCapped() && budget(window).leave(window, now) == Budget.Leave.NOTHING)
-          && sendAside(neighbour(window.to()), window, echo, now);
-    }
-
-    @Override
-    public boolean isListed(Window window) {
-      return node.wire().needsKeepalives(wireName(window));
-    }
-  }
-
   /** However many neighbours are silent, together they get about 200 visits a second. */
   private void planVisit(Neighbour neighbour, long real, long waitMs) {
-    Pacer pacer = pacers.get(Channel.key(neighbour.name, neighbour.via));
-    if (neighbour.hasWork() || (pacer != null && pacer.isHolding())) {
+    if (neighbour.hasWork() || transmitter.isHolding(neighbour)) {
       boolean rests =
           waitMs >= POLL_MS
               && neighbour.sender.isSilent()
@@ -805,202 +636,6 @@ public final class Link {
           rests ? Math.min(MAX_SILENT_REST_MS, REST_A_SILENT_MS * backlog.silentCount()) : 0;
       agenda.visitBy(neighbour.name, real + Math.max(waitMs, restMs));
     }
-  }
-
-  /** Returns 0 if it sent a datagram, or else the real time until it may be able to. */
-  private long sendOne(Neighbour neighbour, long now) {
-    Window window = neighbour.timing.window(now).map(neighbour.sender.rate::limit).orElse(null);
-    Optional.ofNullable(batchers.get(neighbour.name)).ifPresent(batch -> batch.flushIfOld(now));
-    if (window == null || neighbour.timing.carrier() == Carrier.DISCONNECTED) {
-      return POLL_MS;
-    } else if (neighbour.timing.carrier() == Carrier.BEHIND) {
-      return BUSY_POLL_MS;
-    }
-    double speed = node.clock().speed();
-    Pacer pacer = pacer(window);
-    pacer.setFragmentBytes(neighbour.fragmentBytes(now));
-    double wait = pacer.readyAt(window, now, speed) - now;
-    boolean shared = !window.to().equals(neighbour.name) && window.isOpen(now);
-    if (wait > 0) {
-      long waitMs = (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
-      if (shared && Double.isFinite(wait)) {
-        pacer.claim(neighbour.name, neighbour.sender.isUrgent(), realMs() + waitMs);
-      }
-      return waitMs;
-    } else if (shared && !pacer.takeTurn(neighbour.name, neighbour.sender.isUrgent(), realMs())) {
-      return 1;
-    }
-    Budget.Leave leave = leave(neighbour, now);
-    neighbour.sender.allow(leave);
-    if (leave == Budget.Leave.NOTHING) {
-      return CAPPED_POLL_MS;
-    }
-    if (window.isCapped() && !budget(window).isRecorded(window, now)) {
-      reportProgress();
-      return BUSY_POLL_MS;
-    }
-    if (pacer.isHolding()) {
-      release(pacer, window, now);
-      return 0;
-    }
-    double spareShare =
-        Objects.requireNonNullElse(window.channel().spareShare(), node.wire().spareShare());
-    Frame frame = neighbour.next(window, now, window.isCapped() ? 0 : spareShare);
-    if (frame == null && leave == Budget.Leave.URGENT && !neighbour.isExchanging()) {
-      return CAPPED_POLL_MS;
-    }
-    if (frame == null) {
-      double repairIn = neighbour.sender.waitMs(window, neighbour.timing);
-      return pollMs(Math.min(repairIn, neighbour.receiver.waitMs(now)));
-    }
-    if (neighbour.timing.carrier() == Carrier.CONNECTED
-        && !window.isCapped()
-        && Batcher.size(frame) > 0
-        && !neighbour.sender.isSilent()) {
-      pacer.sent(window, Batcher.size(frame) + Overhead.TCP_OVER_UDP_BYTES);
-      addToBatch(neighbour, frame, window.to(), now);
-      return 0;
-    }
-    Pacer.Outlet outlet = outlet(neighbour, frame, pacer, window, now);
-    datagrams(neighbour, frame, now).forEach(datagram -> pacer.hold(datagram, outlet));
-    release(pacer, window, now);
-    return 0;
-  }
-
-  private void release(Pacer pacer, Window window, long now) {
-    pacer.release(window, bytes -> pay(window, bytes, now));
-  }
-
-  private boolean pay(Window window, int bytes, long now) {
-    return !window.isCapped()
-        || budget(window).spend(window, bytes + overhead(window).headBytes, now);
-  }
-
-  /** A connection acknowledges each bundle that comes, whatever the cap says. */
-  private void countAcknowledgement(Neighbour neighbour, long now) {
-    if (neighbour.timing.carrier() != Carrier.DATAGRAMS) {
-      neighbour
-          .timing
-          .window(now)
-          .filter(Window::isCapped)
-          .ifPresent(
-              window -> budget(window).count(window, overhead(window).acknowledgementBytes, now));
-    }
-  }
-
-  private Overhead overhead(Window window) {
-    return node.wire().overhead(window.to());
-  }
-
-  /** Chooses which of a party's addresses get the datagrams of a frame. */
-  private Pacer.Outlet outlet(
-      Neighbour neighbour, Frame frame, Pacer pacer, Window window, long now) {
-    String to = wireName(window);
-    ConvergenceLayer wire = node.wire();
-    if (neighbour.isSoughtBy(frame)) {
-      return (datagram, paid) -> wire.search(to, datagram, paid);
-    } else if (neighbour.isHailedAgainBy(frame)) {
-      return (datagram, paid) -> wire.hailAll(to, datagram, paid);
-    } else if (neighbour.isAimedBlind() && neighbour.aim.scatters(frame)) {
-      int draw = node.random().nextInt();
-      return (datagram, paid) -> wire.scatter(to, draw, datagram, paid);
-    } else if (neighbour.isAimedBlind() && neighbour.aim.doubles(frame, this::isInTransit)) {
-      return (datagram, paid) -> {
-        wire.sendPaid(to, datagram, false, paid);
-        wire.sendCopy(to, BlindAim.turn(now), datagram, pacer.counting(window, datagram, paid));
-      };
-    }
-    return (datagram, paid) -> wire.sendPaid(to, datagram, !isData(frame), paid);
-  }
-
-  private boolean isInTransit(Frame.Source source) {
-    return Packet.read(source.packet()).source() != topology.number(topology.self());
-  }
-
-  private void addToBatch(Neighbour neighbour, Frame frame, String to, long now) {
-    Batcher batcher =
-        batchers.computeIfAbsent(
-            neighbour.name, _ -> new Batcher((party, batch) -> sendBatch(neighbour, party, batch)));
-    neighbour.timing.agents(now).given(Batcher.size(frame), now);
-    batcher.add(frame, to, node.wire().largestBundle(to), now);
-    if (neighbour.sender.queued() == 0) {
-      batcher.flush();
-    }
-  }
-
-  private void sendBatch(Neighbour neighbour, String to, Frame batch) {
-    Keyring voice = neighbour.voices(topology.keyring(), batch).getFirst();
-    long now = node.clock().now();
-    byte[] bundle = bundle(neighbour, voice, batch, now);
-    neighbour.sent(batch, bundle.length, now);
-    node.wire().send(to, bundle);
-  }
-
-  private List<byte[]> forConnection(String party, Frame frame) {
-    return topology.knows(party)
-        ? datagrams(neighbour(party), frame, node.clock().now())
-        : List.of();
-  }
-
-  /** What the cap of the open or next contact allows now. */
-  private Budget.Leave leave(Neighbour neighbour, long now) {
-    Window window = neighbour.timing.window(now).orElse(null);
-    Budget.Leave leave =
-        leading && window != null && window.isCapped()
-            ? budget(window).leave(window, now)
-            : Budget.Leave.ALL;
-    if (window == null || leave == Budget.Leave.ALL) {
-      rations.lift(neighbour.name);
-    } else {
-      rations.set(neighbour.name, leave, budget(window).easesAt(window, 0, now));
-    }
-    return leave;
-  }
-
-  private Budget budget(Window window) {
-    Budget budget = budgets.computeIfAbsent(window.link(), link -> new Budget(link, custody));
-    spent.add(budget);
-    return budget;
-  }
-
-  /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
-  private void answerOutsidePlan(Neighbour neighbour, String via, long now) {
-    if (leading
-        && !keeper.isFull()
-        && topology.knows(neighbour.name)
-        && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
-      run = run == 0 ? node.random().nextInt() | 1 : run;
-      datagrams(neighbour, new Frame.Acceptance(run), now)
-          .forEach(datagram -> node.wire().answer(node.wire().linkTo(via, ""), datagram));
-    }
-  }
-
-  /** Makes the datagrams that carry a frame, and counts them as sent. */
-  private List<byte[]> datagrams(Neighbour neighbour, Frame frame, long now) {
-    List<byte[]> datagrams = new ArrayList<>();
-    for (Keyring voice : neighbour.voices(topology.keyring(), frame)) {
-      byte[] bundle = bundle(neighbour, voice, frame, now);
-      int bytes = neighbour.datagramBytes(frame, bundle.length, node.random(), now);
-      datagrams.addAll(
-          bytes >= bundle.length ? List.of(bundle) : BundleFraming.split(bundle, bytes));
-    }
-    for (byte[] datagram : datagrams) {
-      neighbour.sent(frame, datagram.length, now);
-      neighbour.timing.agents(now).given(datagram.length, now);
-    }
-    return datagrams;
-  }
-
-  private byte[] bundle(Neighbour neighbour, Keyring voice, Frame frame, long now) {
-    byte[] bundle = envelopes.wrap(topology, voice, neighbour.name, frame, now);
-    return neighbour.timing.agents(now).hasAgents() && frame.isUrgent()
-        ? Bundle.decode(bundle).expedited().encode()
-        : bundle;
-  }
-
-  /** The real time to let pass for something that falls due after so much mission time. */
-  private long pollMs(double missionMs) {
-    return (long) Math.clamp(Math.ceil(missionMs / node.clock().speed()), BUSY_POLL_MS, POLL_MS);
   }
 
   private void tidy() {
@@ -1019,13 +654,9 @@ public final class Link {
       neighbour.sender.closeFlight();
       neighbour.sender.divertUnreported(neighbour.timing, now);
       watchLoss(neighbour);
-      watchCap(neighbour, now);
-      keepAlive(neighbour, now);
-      if (neighbour.ways.takeTrial(now)) {
-        topology
-            .between(topology.self(), neighbour.name, now)
-            .ifPresent(planned -> sendAside(neighbour, planned, Ways.TRIAL, now));
-      }
+      caps.watch(neighbour, now);
+      probes.keepAlive(neighbour, now);
+      probes.tryPlannedWay(neighbour, now);
       if (neighbour.receiver.giveUpRide(now)) {
         activate(neighbour, 0);
       }
@@ -1039,37 +670,6 @@ public final class Link {
       reportProgress();
       backlog.retryUnrouted();
       tickIn(0);
-    }
-  }
-
-  private void keepAlive(Neighbour neighbour, long now) {
-    if (leading && needsKeepalives(neighbour.name) && topology.knows(neighbour.name)) {
-      if (neighbour.checkKeepalive(now)) {
-        Window window = neighbour.timing.window(now).orElseThrow();
-        node.wire()
-            .keepAlive(
-                wireName(window),
-                () -> !window.isCapped() || budget(window).spendOnKeepalive(window, now));
-      } else if (neighbour.keepalive.owesHail()) {
-        activate(neighbour, 0);
-      }
-    }
-  }
-
-  private void watchCap(Neighbour neighbour, long now) {
-    String waiting = neighbour.sender.heldByCap();
-    if (!rations.binds(neighbour.name)
-        || leave(neighbour, now) == Budget.Leave.ALL
-        || !topology.knows(neighbour.name)) {
-      node.alarms().clear(AlarmKind.LINK_CAPPED, neighbour.name);
-    } else {
-      node.alarms()
-          .raise(
-              AlarmKind.LINK_CAPPED,
-              neighbour.name,
-              "max_bytes_per_day holds back "
-                  + (waiting.isEmpty() ? "changes" : waiting)
-                  + ". They leave as earlier traffic becomes a day old");
     }
   }
 
@@ -1106,11 +706,32 @@ public final class Link {
             taken.released(),
             astray,
             astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
-            spent.stream().map(Budget::takeNews).filter(Objects::nonNull).toList());
-    spent.clear();
+            caps.takeNews());
     if (!all.isEmpty()) {
       reportedSilent = silent;
       keeper.progressed(all);
+    }
+  }
+
+  private final class Context implements LinkContext {
+    @Override
+    public Topology topology() {
+      return topology;
+    }
+
+    @Override
+    public boolean isLeading() {
+      return leading;
+    }
+
+    @Override
+    public Neighbour neighbour(String name) {
+      return Link.this.neighbour(name);
+    }
+
+    @Override
+    public void activate(Neighbour neighbour, long withinMs) {
+      Link.this.activate(neighbour, withinMs);
     }
   }
 }

@@ -1,10 +1,9 @@
 package interisland.node.config;
 
-import interisland.federation.plan.Plan;
-import java.util.Optional;
 import interisland.base.time.LabClock;
 import interisland.dns.Name;
 import interisland.federation.plan.Contact;
+import interisland.federation.plan.Plan;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.tomlj.TomlTable;
@@ -163,16 +163,17 @@ public record Scenario(
                 section ->
                     (section.flag("announced", true) ? announced : unannounced)
                         .addAll(plan.blackouts(section))));
-    Scenario scenario = new Scenario(
-        top.file().toAbsolutePath(),
-        top.optional("speed").map(v -> v.number(MIN_SPEED, LabClock.MAX_SPEED)).orElse(1.0),
-        top.flag("seeded", true),
-        top.optional("seed").map(v -> v.whole(Long.MIN_VALUE, Long.MAX_VALUE)).orElse(1L),
-        islands,
-        relays,
-        PlanKeys.all(top, "contacts", section -> noisy(plan, section)),
-        List.copyOf(announced),
-        List.copyOf(unannounced));
+    Scenario scenario =
+        new Scenario(
+            top.file().toAbsolutePath(),
+            top.optional("speed").map(v -> v.number(MIN_SPEED, LabClock.MAX_SPEED)).orElse(1.0),
+            top.flag("seeded", true),
+            top.optional("seed").map(v -> v.whole(Long.MIN_VALUE, Long.MAX_VALUE)).orElse(1L),
+            islands,
+            relays,
+            PlanKeys.all(top, "contacts", section -> noisy(plan, section)),
+            List.copyOf(announced),
+            List.copyOf(unannounced));
     Optional<String> fault = new Plan(scenario.plan(0)).fault();
     if (fault.isPresent()) {
       throw top.fault(fault.get());
@@ -244,10 +245,7 @@ public record Scenario(
 
   /** Every direction that has a contact, in the file's order. */
   public List<Direction> directions() {
-    return contacts.stream()
-        .map(noisy -> Direction.of(noisy.contact()))
-        .distinct()
-        .toList();
+    return contacts.stream().map(noisy -> Direction.of(noisy.contact())).distinct().toList();
   }
 
   /** The nodes' plan, for a scenario that starts at this mission time. */

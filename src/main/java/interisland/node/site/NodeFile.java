@@ -77,7 +77,8 @@ public final class NodeFile {
   /** Takes the addresses by party, or by {@code PARTY/LINK}. */
   public NodeFile neighbours(Map<String, List<InetSocketAddress>> neighbours) {
     MutableTomlTable table = top.getOrCreateTable("neighbours");
-    neighbours.forEach((name, addresses) -> table.set(List.of(name.split("/", 2)), Addresses.format(addresses)));
+    neighbours.forEach(
+        (name, addresses) -> table.set(List.of(name.split("/", 2)), Addresses.format(addresses)));
     top.setCommentAbove(
         "neighbours",
         "For each party that this one has contacts with, every address to send its bundles to.");

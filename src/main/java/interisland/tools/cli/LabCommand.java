@@ -1,8 +1,8 @@
 package interisland.tools.cli;
 
-import interisland.federation.plan.Channel;
 import interisland.base.health.Refusal;
 import interisland.base.time.LabClock;
+import interisland.federation.plan.Channel;
 import interisland.node.config.Scenario;
 import interisland.tools.client.Wording;
 import interisland.tools.emulator.LinkReport;
@@ -237,20 +237,12 @@ final class LabCommand {
     }
 
     @Command(description = "Drop everything that A and B send each other.")
-    void down(
-        @Mixin Ends ends,
-        @Mixin Folder folder,
-        @Mixin Output output)
-        throws IOException {
+    void down(@Mixin Ends ends, @Mixin Folder folder, @Mixin Output output) throws IOException {
       set(folder, ends, true, output);
     }
 
     @Command(description = "Let the link between A and B follow the plan again.")
-    void up(
-        @Mixin Ends ends,
-        @Mixin Folder folder,
-        @Mixin Output output)
-        throws IOException {
+    void up(@Mixin Ends ends, @Mixin Folder folder, @Mixin Output output) throws IOException {
       set(folder, ends, false, output);
     }
 
@@ -259,7 +251,9 @@ final class LabCommand {
       folder.lab().setLinkDown(ends.one, ends.other, ends.via, down);
       output.result(
           Map.of("between", List.of(ends.one, ends.other), "down", down),
-          () -> "The link between %s and %s is %s.".formatted(ends.one, Channel.key(ends.other, ends.via), down ? "down" : "up"));
+          () ->
+              "The link between %s and %s is %s."
+                  .formatted(ends.one, Channel.key(ends.other, ends.via), down ? "down" : "up"));
     }
   }
 }

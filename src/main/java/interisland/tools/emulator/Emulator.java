@@ -79,7 +79,10 @@ public final class Emulator implements AutoCloseable {
         });
   }
 
-  /** {@code GET /v1/links}, and {@code POST /v1/links/A/B/down} or {@code up}, where {@code ?via=NAME} picks one of several links. */
+  /**
+   * {@code GET /v1/links}, and {@code POST /v1/links/A/B/down} or {@code up}, where {@code
+   * ?via=NAME} picks one of several links.
+   */
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       List<String> path = List.of(exchange.getRequestURI().getPath().split("/", -1));
@@ -91,7 +94,9 @@ public final class Emulator implements AutoCloseable {
       } else if (!isAuthorized(exchange)) {
         reply(exchange, 401, Map.of("error", "this needs the lab's token"));
       } else {
-        String via = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "").replaceFirst("^via=", "");
+        String via =
+            Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
+                .replaceFirst("^via=", "");
         List<EmulatedLink> chosen =
             links.stream().filter(link -> link.joins(path.get(3), path.get(4), via)).toList();
         chosen.forEach(link -> link.setDown(path.get(5).equals("down")));

@@ -1,7 +1,7 @@
 package interisland.tools.emulator;
 
-import interisland.node.config.Scenario;
 import interisland.node.config.Addresses;
+import interisland.node.config.Scenario;
 import interisland.node.config.Section;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -43,8 +43,10 @@ public record EmulatorConfig(
 
   private static Link link(Section section) {
     return new Link(
-        new Scenario.Direction(section.key("from").text(),
-        section.key("to").text(), section.optional("via").map(Section.Value::text).orElse("")),
+        new Scenario.Direction(
+            section.key("from").text(),
+            section.key("to").text(),
+            section.optional("via").map(Section.Value::text).orElse("")),
         section.key("listen").address(),
         section.list("deliver", Section.Value::address));
   }
@@ -61,12 +63,13 @@ public record EmulatorConfig(
   }
 
   private static Map<String, Object> entry(Link link) {
-    Map<String, Object> entry = new TreeMap<>(
-        Map.of(
-            "from", link.way().from(),
-            "to", link.way().to(),
-            "listen", Addresses.format(link.listen()),
-            "deliver", Addresses.format(link.deliver())));
+    Map<String, Object> entry =
+        new TreeMap<>(
+            Map.of(
+                "from", link.way().from(),
+                "to", link.way().to(),
+                "listen", Addresses.format(link.listen()),
+                "deliver", Addresses.format(link.deliver())));
     if (!link.way().via().isEmpty()) {
       entry.put("via", link.way().via());
     }

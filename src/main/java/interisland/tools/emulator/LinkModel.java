@@ -69,7 +69,8 @@ public final class LinkModel {
 
   /** One direction of a scenario, with randomness of its own, so that directions can run apart. */
   public static LinkModel of(Scenario scenario, Scenario.Direction way) {
-    Predicate<Blackout> here = blackout -> blackout.from().equals(way.from()) && blackout.to().equals(way.to());
+    Predicate<Blackout> here =
+        blackout -> blackout.from().equals(way.from()) && blackout.to().equals(way.to());
     String name = way.from() + " " + Channel.key(way.to(), way.via());
     return new LinkModel(
         scenario.contacts().stream()

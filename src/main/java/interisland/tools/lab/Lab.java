@@ -1,10 +1,10 @@
 package interisland.tools.lab;
 
-import interisland.federation.plan.Channel;
 import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.time.LabClock;
+import interisland.federation.plan.Channel;
 import interisland.node.config.Labels;
 import interisland.node.site.PrivateFiles;
 import interisland.tools.client.ApiClient;
@@ -144,7 +144,8 @@ public final class Lab {
     }
     if (changed == 0) {
       throw new Refusal(
-          Refusal.Reason.NOT_FOUND, "the scenario has no contact between " + one + " and " + Channel.key(other, via));
+          Refusal.Reason.NOT_FOUND,
+          "the scenario has no contact between " + one + " and " + Channel.key(other, via));
     }
   }
 

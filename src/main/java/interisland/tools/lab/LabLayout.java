@@ -1,6 +1,5 @@
 package interisland.tools.lab;
 
-import interisland.federation.plan.Channel;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.LabClock;
@@ -9,6 +8,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Excerpts;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.plan.Channel;
 import interisland.federation.plan.Plan;
 import interisland.node.config.Addresses;
 import interisland.node.config.FederationFile;
@@ -241,8 +241,7 @@ final class LabLayout {
         (way, spot) -> {
           if (name.equals(emulatorOf.get(way.to()))) {
             links.add(
-                new EmulatorConfig.Link(
-                    way, spot.bind(), requireNonNull(receivers.get(way.to()))));
+                new EmulatorConfig.Link(way, spot.bind(), requireNonNull(receivers.get(way.to()))));
           }
         });
     Supplier<String> config =

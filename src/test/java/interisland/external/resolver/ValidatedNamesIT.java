@@ -46,10 +46,11 @@ class ValidatedNamesIT {
 
   private static String flags(RunningLab lab, String... words) {
     var reply = new AtomicReference<String>();
-    eventually(() -> {
-      reply.set(lab.dig("tharsis-1", words));
-      assertThat(reply.get()).containsAnyOf("NOERROR", "NXDOMAIN");
-    });
+    eventually(
+        () -> {
+          reply.set(lab.dig("tharsis-1", words));
+          assertThat(reply.get()).containsAnyOf("NOERROR", "NXDOMAIN");
+        });
     return reply.get().replaceFirst("(?s).*?;; flags:([^;]*);.*", "$1");
   }
 

@@ -1,12 +1,12 @@
 package interisland.tools.emulator;
 
-import interisland.node.config.Scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.codec.Json;
 import interisland.base.time.LabClock;
 import interisland.node.config.Addresses;
+import interisland.node.config.Scenario;
 import interisland.tools.client.ApiClient;
 import interisland.tools.lab.Ports;
 import interisland.tools.lab.RunningLab;
@@ -50,7 +50,10 @@ class EmulatorTest {
         ExecutorService threads = Executors.newCachedThreadPool()) {
       InetSocketAddress http = ports.next();
       EmulatorConfig.Link link =
-          new EmulatorConfig.Link(new Scenario.Direction("a", "b", ""), ports.next(), List.of(address(one), address(other)));
+          new EmulatorConfig.Link(
+              new Scenario.Direction("a", "b", ""),
+              ports.next(),
+              List.of(address(one), address(other)));
       EmulatorConfig config =
           new EmulatorConfig(
               scenario, folder.resolve("clock"), http, "secret", List.of(), List.of(link));

@@ -64,11 +64,17 @@ class LabIT {
 
       lab.nsupdate("earth-1", "earth.", "update add far.earth. 60 A 10.1.1.1").ok();
       eventually(() -> assertThat(lab.dig("ship-1", "far.earth.")).contains("10.1.1.1"));
-      eventually(() -> assertThat(lab.command("status", "--island=earth").out()).contains("link-down ship/vsat"));
+      eventually(
+          () ->
+              assertThat(lab.command("status", "--island=earth").out())
+                  .contains("link-down ship/vsat"));
 
       lab.command("lab", "link", "up", "earth", "ship").ok();
       eventually(
-          () -> assertThat(lab.command("status", "--island=earth").out()).contains("earth-1").doesNotContain("link-down"));
+          () ->
+              assertThat(lab.command("status", "--island=earth").out())
+                  .contains("earth-1")
+                  .doesNotContain("link-down"));
     }
   }
 

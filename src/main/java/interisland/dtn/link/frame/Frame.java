@@ -154,6 +154,16 @@ public sealed interface Frame {
   /** For the connection by which it comes. */
   record Check(Challenge challenge) implements Frame {}
 
+  /** Whether it carries packets, or their repair. */
+  default boolean isData() {
+    return this instanceof Source
+        || this instanceof Lone
+        || this instanceof Once
+        || this instanceof Batch
+        || this instanceof Repair
+        || this instanceof Spare;
+  }
+
   /** Whether an agent should pass it on ahead of bulk. */
   default boolean isUrgent() {
     return switch (this) {
