@@ -1,5 +1,6 @@
 package interisland.dtn.tcp;
 
+import java.net.ProtocolException;
 import interisland.base.heap.HeapBudget;
 import java.io.EOFException;
 import java.io.IOException;
@@ -28,6 +29,13 @@ final class Connections {
     void ended(Session session);
   }
 
+  /**
+   * Why a session that was dialled has ended.
+   *
+   * @param refused whether the two ends talked and disagreed, as they would again
+   */
+  record Failure(String cause, boolean refused) {}
+
   private final long ownNode;
   private final Events events;
   private final SessionBudget budget;
@@ -42,7 +50,7 @@ final class Connections {
   }
 
   /** Keeps a session to that address, and tells why whenever one has failed. */
-  Thread dial(TcpAddress address, Consumer<Session> begun, Consumer<String> failed) {
+  Thread dial(TcpAddress address, Consumer<Session> begun, Consumer<Failure> failed) {
     return Thread.ofVirtual()
         .name("link-tcp-dialler")
         .start(
@@ -64,17 +72,16 @@ final class Connections {
             });
   }
 
-  /** Returns why the session has ended. */
-  private String dialOnce(TcpAddress address, Consumer<Session> begun) throws InterruptedException {
+  private Failure dialOnce(TcpAddress address, Consumer<Session> begun) throws InterruptedException {
     Session session = session(address, new Socket(), address.socket().getHostString(), true);
     try {
       session.socket.connect(address.socket(), CONNECT_MS);
       session.run(() -> begun.accept(session), bundle -> events.received(session, bundle));
-      return "it has ended the session";
+      return new Failure("it has ended the session", false);
     } catch (EOFException _) {
-      return "it has closed the connection";
+      return new Failure("it has closed the connection", false);
     } catch (IOException e) {
-      return String.valueOf(e.getMessage());
+      return new Failure(String.valueOf(e.getMessage()), e instanceof ProtocolException);
     } finally {
       session.release();
       events.ended(session);

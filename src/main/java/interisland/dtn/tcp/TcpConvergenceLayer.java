@@ -300,7 +300,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
           connections.dial(
               address,
               session -> loop.execute(() -> begun(party, peer, session)),
-              cause -> loop.execute(() -> failed(party, peer, address + " fails: " + cause))));
+              failure -> loop.execute(() -> failed(party, peer, address, failure))));
     }
     return peer;
   }
@@ -339,11 +339,13 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
   }
 
-  private void failed(String party, Peer peer, String cause) {
-    if (peer.equals(peers.get(party))
-        && peer.sessions.isEmpty()
-        && ++peer.failures >= FAILURES_FOR_ALARM * peer.addresses.size()) {
-      alarms.raise(AlarmKind.CANNOT_SEND, party, "the connection to " + cause);
+  private void failed(String party, Peer peer, TcpAddress address, Connections.Failure failure) {
+    if (!peer.equals(peers.get(party)) || !peer.sessions.isEmpty()) {
+      return;
+    }
+    peer.failures += failure.refused() ? FAILURES_FOR_ALARM : 1;
+    if (peer.failures >= FAILURES_FOR_ALARM * peer.addresses.size()) {
+      alarms.raise(AlarmKind.CANNOT_SEND, party, "the connection to " + address + " fails: " + failure.cause());
     }
   }
 

@@ -137,13 +137,27 @@ class TcpclTlsTest {
     eventually(() -> assertThat(rig.alarms.active().toString()).contains("TLS failed"));
   }
 
+  /** The next call is never answered, so no later failure can raise the alarm in its place. */
+  @Test
+  void aCertificateForAnotherAddressRaisesTheAlarmAtOnce() throws IOException {
+    secure(false);
+    TcpRig.End plain = rig.beDialled().hear("64746e210401").say("64746e210401");
+    new TcpRig.End(tls("elsewhere", false).shakeHands(plain.socket, false))
+        .hear(TcpRig.OUR_INIT)
+        .say(TcpRig.IONS_INIT);
+
+    eventually(
+        () ->
+            assertThat(rig.alarms.active().toString())
+                .contains("cannot-send", "its certificate is for another node or address"));
+  }
+
   private void secure(boolean required) {
-    rig.layer.secureWith(
-        Optional.of(
-            LinkTls.read(
-                folder.resolve("ours.pem"),
-                folder.resolve("ours.key"),
-                folder.resolve("root.pem"),
-                required)));
+    rig.layer.secureWith(Optional.of(tls("ours", required)));
+  }
+
+  private static LinkTls tls(String name, boolean required) {
+    return LinkTls.read(
+        folder.resolve(name + ".pem"), folder.resolve(name + ".key"), folder.resolve("root.pem"), required);
   }
 }
