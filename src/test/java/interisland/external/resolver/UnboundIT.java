@@ -186,16 +186,8 @@ class UnboundIT {
             .mapToObj(
                 i -> "  local-data: 'large.example. TXT \"%d%s\"'".formatted(i, "x".repeat(200)))
             .collect(Collectors.joining("\n"));
-    unbound.run(
+    unbound.runUnbound(
         """
-      server:
-        interface: 127.0.0.1@%d
-        do-ip6: no
-        username: ""
-        chroot: ""
-        pidfile: ""
-        directory: "%s"
-        use-syslog: no
         module-config: "iterator"
         do-not-query-address: 0.0.0.0/0
         local-zone: "." static
@@ -208,13 +200,8 @@ class UnboundIT {
         local-data: "www.sub.earth. 1 A 192.0.2.7"
         local-data: "early.example. 1 A 192.0.2.9"
       %s
-      remote-control:
-        control-enable: no
       """
-            .formatted(unbound.port, unbound.folder, address, large),
-        "unbound",
-        "-d",
-        "-c");
+            .formatted(address, large));
   }
 
   private static JsonNode lookUp(RunningLab lab, String name, String type) throws IOException {

@@ -82,27 +82,13 @@ class ValidatedNamesIT {
             unbound.folder)
         .ok();
     String source = "auth-zone:\n  name: %s\n  zonefile: %s\n  for-downstream: no\n";
-    unbound.run(
+    unbound.runUnbound(
         """
-        server:
-          interface: 127.0.0.1@%d
-          do-ip6: no
-          username: ""
-          chroot: ""
-          pidfile: ""
-          directory: "%s"
-          use-syslog: no
           do-not-query-address: 0.0.0.0/0
           trust-anchor-file: anchor
           trust-anchor-signaling: no
-        remote-control:
-          control-enable: no
         """
-                .formatted(unbound.port, unbound.folder)
             + source.formatted("signed.net.", "zone.signed")
-            + source.formatted("plain.net.", "zone"),
-        "unbound",
-        "-d",
-        "-c");
+            + source.formatted("plain.net.", "zone"));
   }
 }

@@ -59,6 +59,24 @@ public final class StockServer implements AutoCloseable {
     }
   }
 
+  /** Starts Unbound, with a config that goes on from within its clause {@code server}. */
+  public void runUnbound(String rest) throws IOException {
+    String start =
+        """
+        remote-control:
+          control-enable: no
+        server:
+          interface: 127.0.0.1@%d
+          do-ip6: no
+          username: ""
+          chroot: ""
+          pidfile: ""
+          directory: "%s"
+          use-syslog: no
+        """;
+    run(start.formatted(port, folder) + rest, "unbound", "-d", "-c");
+  }
+
   private String bind(String[] key, List<String> zones, boolean secondary, List<Integer> peers) {
     String servers = each(peers, peer -> "127.0.0.1 port %d key \"%s\"; ".formatted(peer, key[1]));
     String role =

@@ -209,16 +209,8 @@ class ValidatorsIT {
     lab.restart(node);
     lab.awaitAnswering(node);
     try (StockServer unbound = new StockServer(folder.resolve("unbound-" + node))) {
-      unbound.run(
+      unbound.runUnbound(
           """
-          server:
-            interface: 127.0.0.1@%d
-            do-ip6: no
-            username: ""
-            chroot: ""
-            pidfile: ""
-            directory: "%s"
-            use-syslog: no
             val-log-level: 2
             trust-anchor-signaling: no
             aggressive-nsec: no
@@ -230,13 +222,8 @@ class ValidatorsIT {
           forward-zone:
             name: "."
             forward-addr: 127.0.0.1@%d
-          remote-control:
-            control-enable: no
           """
-              .formatted(unbound.port, unbound.folder, anchor, port(node)),
-          "unbound",
-          "-d",
-          "-c");
+              .formatted(anchor, port(node)));
       SoftAssertions softly = new SoftAssertions();
       for (List<String> question : questions()) {
         String name = question.get(0);
