@@ -1,9 +1,9 @@
 package interisland.dtn.tcp;
 
-import java.net.ProtocolException;
 import interisland.base.heap.HeapBudget;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
@@ -72,7 +72,8 @@ final class Connections {
             });
   }
 
-  private Failure dialOnce(TcpAddress address, Consumer<Session> begun) throws InterruptedException {
+  private Failure dialOnce(TcpAddress address, Consumer<Session> begun)
+      throws InterruptedException {
     Session session = session(address, new Socket(), address.socket().getHostString(), true);
     try {
       session.socket.connect(address.socket(), CONNECT_MS);

@@ -345,7 +345,10 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
     }
     peer.failures += failure.refused() ? FAILURES_FOR_ALARM : 1;
     if (peer.failures >= FAILURES_FOR_ALARM * peer.addresses.size()) {
-      alarms.raise(AlarmKind.CANNOT_SEND, party, "the connection to " + address + " fails: " + failure.cause());
+      alarms.raise(
+          AlarmKind.CANNOT_SEND,
+          party,
+          "the connection to " + address + " fails: " + failure.cause());
     }
   }
 

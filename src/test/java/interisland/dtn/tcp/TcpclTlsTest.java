@@ -158,6 +158,9 @@ class TcpclTlsTest {
 
   private static LinkTls tls(String name, boolean required) {
     return LinkTls.read(
-        folder.resolve(name + ".pem"), folder.resolve(name + ".key"), folder.resolve("root.pem"), required);
+        folder.resolve(name + ".pem"),
+        folder.resolve(name + ".key"),
+        folder.resolve("root.pem"),
+        required);
   }
 }
