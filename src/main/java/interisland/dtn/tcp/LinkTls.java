@@ -32,7 +32,9 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * TLS for TCPCL (RFC 9174, 4.4), in which both ends show a certificate. See journal/tcp.md.
+ * TLS for TCPCL (RFC 9174, 4.4), in which both ends show a certificate. It is off by default, since
+ * it needs one and bundles are sealed anyway. Turn it on for an agent that requires it. See
+ * journal/tcp.md.
  *
  * @param files what it was read from
  * @param required whether a peer that offers no TLS is refused. It is off by default, since bundles

@@ -10,6 +10,10 @@ import java.util.Set;
  * The floating addresses of an island, and each gateway's {@code keepalived.conf} for them. The
  * first address belongs with the first gateway, and so on, while that gateway is well.
  *
+ * <p>With them, a host that does not retry hardly notices a failed gateway. An island has none by
+ * default, since they need keepalived and spare addresses on one network. Give it some if its hosts
+ * use stock resolvers. See journal/floating-addresses.md.
+ *
  * @param device the network interface that they live on
  */
 public record Keepalived(List<InetAddress> addresses, String device) {
