@@ -20,4 +20,16 @@ The timer keeps one file for each day of the week, so the disk's use is bounded.
 
 `packaging/debian/trial FILE.deb` installs the package over a gateway of 0.6, in private copies of the machine's folders. It runs the units' commands as their user, but without systemd, so the timer and the units' sandboxes are not tried.
 
-The package is 233 MB. Of that, 193 MB are two versions of RocksDB, with their libraries for every platform.
+## Its size
+
+The package was 233 MB, of which 193 MB were two versions of RocksDB, with their libraries for every platform. It is now 103 MB.
+
+| change | saves |
+|---|---|
+| The last 0.4 is pinned again with the libraries of the later programs, so all four share them | 100 MB |
+| RocksDB's libraries for Windows, macOS and 32 bits are deleted from its jar | 30 MB |
+| Not done: a package for each processor | about 60 MB more, but there would be five packages, or ten with musl |
+
+The risk of the first is that a gateway goes back to an early release after the newer RocksDB has written its folder. `UpgradeFrom01IT` to `UpgradeFrom04IT` do just that.
+
+Jetty stays at 12.1.16. The parent POM of 12.1.17 was missing from the registry, and no later version was to be had.

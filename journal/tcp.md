@@ -56,6 +56,8 @@ An agent that requires TLS could not be used. `[link_tls]` now offers it as RFC 
 
 The certificate of `[http_tls]` was not reused: it is for hosts, a relay has none, and an agency's authority signs these. Java's own check of a chain refuses the RFC's profile, whose only purpose may be bundle security, so the chain is checked without that step. A node ID is not demanded of a certificate, since no bundle is believed for the connection that it came by.
 
-`TcpclTlsTest` has OpenSSL as the peer. No real agent's TLS has been tried.
+`TcpclTlsTest` has OpenSSL as the peer. The TCPCL of Brian Sipos's `dtn-demo-agent` was also put between two gateways, with TLS and an authenticated address required, and a few lines of ours to pass its bundles on. Sessions began over TLS 1.3 whichever end dialled, and a miss crossed it in 0.5 s. One of its imports, which this path never calls, had to be left empty. That version reads a node ID from a URI, as a draft had it, so node IDs in certificates have been tried only with OpenSSL.
 
 An independent check of TLS found that `cannot-send` said only "Broken pipe" when a certificate was refused: in TLS 1.3 the client learns of that after its handshake, and the close can come first. A failure just after a peer has offered TLS now names TLS.
+
+The same check saw only `link-silent`, 20 s after a listener had been given a certificate for another address. The first guess was that the cause was lost on the way. It was only late: the alarm waited for four failures, and earlier ones had stretched the pause between calls to 8 s. A peer that has talked and disagreed will do so again, so that now counts as all four.

@@ -39,3 +39,28 @@ The kept log showed that this was the feed's message to the neighbour, which had
 ## An order in the middle of the switch
 
 On busy cores, `StoredBackupIT` once had its `upgrade` refused a connection. The island of 0.5 had begun to switch by itself, and was restarting. The test now repeats that order until it is taken. No independent check has read this change.
+
+## A packet for a site that had just been removed
+
+`DirectoryIT` once found `undeliverable` at the headquarters, 90 s after `site remove`. This was a bug of the product. A new federation clears that alarm, so it stayed only if a packet for the site arrived after the removal, and then for six hours. The test's last lookups of the dead site's names had left such packets under way.
+
+`RemovedPartyTest` removes a party at each point of a packet's way, in simulated time. It also showed the mirror image: a packet from the removed party raised `unknown-party`, which nothing cleared until the federation next changed.
+
+| option | verdict |
+|---|---|
+| Raise neither alarm for an hour after any change | A packet can wait for weeks in a conjunction, and a truly unknown node would be hidden meanwhile. |
+| Tell the source to stop | It learns of the removal anyway, and what is under way would still come. |
+| **Drop them quietly if the number is a removed party's** | Chosen. The federation already marks those numbers, so that none is given again. |
+
+A removed party that goes on sending still raises `bad-bundles` at its neighbour, for ten minutes after its last bundle.
+
+## Races found by reading
+
+The tests of processes that 0.7 added were then read for the same kind of chance. None of these had been seen to fail.
+
+| test | race |
+|---|---|
+| `DelegatedKeysIT` | Kea gives up an update after three short waits, which a cold gateway on busy cores can pass. It now waits for 30 s. |
+| `ConjunctionIT` | It counted a lookup of a replica without waiting for that replica. |
+| `QueryLogIT` | It could read the log's size between its rename and its reopening. |
+| `ValidatedNamesIT` | It awaited one reply, and judged the next. |

@@ -27,7 +27,9 @@ A plan and a config cannot change at one moment. So plain addresses serve every 
 
 ## Checks
 
-`TwoLinksTest` has the simulated cases, with their times, and one drawn link in six has a backup. `TwoLinksIT` runs two gateways, and lets the kernel cut and count.
+`TwoLinksTest` has the simulated cases, with their times, and one drawn link in six has a backup. `TwoLinksIT` runs two gateways, and lets the kernel cut and count: with the wide link cut and 320 kB of changes waiting, the backup carries between half and all of its 100 kB, and under 3 kB of the 120 kB that follow the wide link's return.
+
+A lab at first refused `via`, as its emulator had one direction for each pair. It now has one for each link, so an operator can try a ship's plan before it sails.
 
 ## An independent check
 
