@@ -9,6 +9,7 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <build.folder>target</build.folder>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Leaves out the unit tests alone; skipTests also leaves out those against processes. -->
     <skipUnitTests>${skipTests}</skipUnitTests>
@@ -149,6 +150,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <finalName>interisland</finalName>
     <plugins>
       <plugin>

@@ -31,12 +31,15 @@ echo "$table"
 grep -qE '\| [01] of 1 \|' <<<"$table"
 """
 
-# Maven would lint no class that an earlier build has left. Java reads its class path from the last
-# file, which does not exist yet when the jobs are made.
-COMPILE = f"""rm -rf target/classes target/test-classes
-mvn -B --no-transfer-progress -Plint test-compile dependency:build-classpath \
+# Java reads its class path from the last file, which does not exist yet when the jobs are made.
+COMPILE = f"""mvn -B --no-transfer-progress test-compile dependency:build-classpath \
     -Dmdep.outputFile=target/libraries
 echo "-cp '$PWD/target/test-classes:$PWD/target/classes:$(<target/libraries)'" >{classes.CLASS_PATH}
+"""
+
+# It compiles everything again, apart, since Maven would lint no class that a build has left.
+LINT = """rm -rf target/lint
+exec mvn -B --no-transfer-progress -Plint -Dbuild.folder=target/lint spotless:check test-compile
 """
 
 
@@ -59,20 +62,20 @@ def earlier_releases() -> str:
 def plan(patterns: list[str], properties: list[str]) -> list[Job]:
     # The launcher's build goes first, so that no two builds download the same library at once.
     launcher = Job("launcher", ["bin/interisland", "--version"], 8, 9000)
-    compiled = Job("compile-and-lint-java", shell(COMPILE), 8, 8000, [launcher])
+    compiled = Job("compile", shell(COMPILE), 8, 8000, [launcher])
     releases = Job("earlier-releases", shell(earlier_releases()), 6, 7000, [launcher])
     tests = classes.jobs(classes.find(patterns or ["*"]), properties, REPORTS)
     if not tests:
         sys.exit(f"interisland: no test class is called {' or '.join(patterns)}")
     for job in tests:
-        job.after = [compiled, releases] if re.search(r"IT(-\d+)?$", job.name) else [compiled]
+        job.after = [compiled, releases] if classes.is_of_processes(job.name) else [compiled]
     jobs = [launcher, compiled, *tests]
     if any(releases in job.after for job in tests):
         jobs.append(releases)
     if not patterns:
         bench = "python3 -m unittest discover --buffer --start-directory bench"
         jobs += [
-            Job("format-of-java", ["mvn", "-B", "-q", "spotless:check"], 2, 6000, [compiled]),
+            Job("format-and-lint-java", shell(LINT), 2, 6000, [compiled], patient=True),
             Job("lint-scripts", ["bin/lint"], 2, 6000),
             Job("benchmark-catches-faults", bench.split(), 4, 6000),
             Job("history-checker", ["env", *HISTORY.split()], 8, 5000, [launcher]),

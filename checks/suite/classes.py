@@ -13,6 +13,14 @@ LONG_ONES = Path(__file__).with_name("long.txt")
 CLASS_PATH = Path("target/test.classpath")
 ROOT_PACKAGE = "interisland."
 
+# The unit tests of these packages run on simulated time, on no socket, and await no other thread.
+SIMULATED = re.compile(
+    r"(simulation|replication|dtn\.(stream|directory)|origin|ticket|zone\.(delta|journal))\b"
+)
+
+# For so short a life, this collector and less inlining take a third less CPU.
+THRIFTY = "-XX:+UseSerialGC -XX:InlineSmallCode=700 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9"
+
 
 def find(patterns: list[str]) -> dict[str, Path]:
     """The test classes whose simple names match a pattern, by their full names."""
@@ -28,27 +36,46 @@ def find(patterns: list[str]) -> dict[str, Path]:
 def jobs(classes: dict[str, Path], properties: list[str], reports: Path) -> list[Job]:
     """A class that starts processes or is long is a job. The others have one for each package."""
     options = ElementTree.parse("pom.xml").findtext("{*}properties/{*}argLine", "").split()
-    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options, *properties, f"@{CLASS_PATH}"]
+    java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options, *properties]
 
-    def job(name: str, selection: list[str], seconds: float = 0, cores: int = 2) -> Job:
+    def job(name: str, selection: list[str], seconds: float, cores: int) -> Job:
+        patient = bool(SIMULATED.match(name)) and not is_of_processes(name)
+        cores = min(cores or (1 if patient else 2), len(os.sched_getaffinity(0)))
+        flags = [*THRIFTY.split(), f"-XX:ActiveProcessorCount={cores}"] if patient else []
         console = ["org.junit.platform.console.ConsoleLauncher", "execute", "--fail-if-no-tests"]
         console += ["--disable-banner", "--disable-ansi-colors", "--details=summary"]
         console += ["--include-classname=.*", f"--reports-dir={reports / name}"]
-        return Job(name, java + console + selection, cores, seconds)
+        command = [*java, *flags, f"@{CLASS_PATH}", *console, *selection]
+        return Job(name, command, cores, seconds, patient=patient)
+
+    def dealt(name: str, selections: list[list[str]], seconds: float, cores: int) -> list[Job]:
+        count = len(selections)
+        return [
+            job(f"{name}-{part}" if count > 1 else name, selection, seconds / count, cores)
+            for part, selection in enumerate(selections, 1)
+        ]
 
     rows = (line.split() for line in LONG_ONES.read_text().splitlines() if line[:1] not in "#")
-    long_ones = {name: tuple(map(int, figures)) for name, *figures in rows}
+    long_ones = {name: (*map(int, figures), 0)[:3] for name, *figures in rows}
     made, packages = [], defaultdict(list)
     for full_name, source in classes.items():
         name, selection = full_name.removeprefix(ROOT_PACKAGE), [f"--select-class={full_name}"]
-        if name in long_ones or name.endswith("IT"):
-            seconds, cores, parts = long_ones.get(name, (30, 2, 1))
-            for part, methods in enumerate(_parts(source, parts), 1):
-                title = f"{name}-{part}" if parts > 1 else name
-                made.append(job(title, selection + methods, seconds / parts, cores))
+        if name in long_ones or is_of_processes(name):
+            seconds, parts, cores = long_ones.get(name, (20, 1, 0))
+            made += dealt(
+                name, [selection + each for each in _parts(source, parts)], seconds, cores
+            )
         else:
             packages[full_name.rpartition(".")[0].removeprefix(ROOT_PACKAGE)] += selection
-    return made + [job(name, selection, 4 * len(selection)) for name, selection in packages.items()]
+    for name, selection in packages.items():
+        seconds, parts, cores = long_ones.get(name, (2 * len(selection), 1, 0))
+        parts = min(parts, len(selection))
+        made += dealt(name, [selection[part::parts] for part in range(parts)], seconds, cores)
+    return made
+
+
+def is_of_processes(job: str) -> bool:
+    return bool(re.search(r"IT(-\d+)?$", job))
 
 
 def _parts(source: Path, count: int) -> list[list[str]]:
