@@ -91,6 +91,15 @@ final class Caps {
                 .isPresent());
   }
 
+  /** Whether a cap beyond our own link is known to bind on the way there. Any thread may call. */
+  boolean isHeldFurtherOn(String destination) {
+    return !rations.isEmpty()
+        && backlog
+            .custodian(destination)
+            .filter(next -> rations.beyondUntil(next, destination) > node.clock().now())
+            .isPresent();
+  }
+
   /** What the cap of the open or next contact allows now. */
   Budget.Leave leave(Neighbour neighbour, long now) {
     Window window = neighbour.timing.window(now).orElse(null);

@@ -290,13 +290,9 @@ public final class Link {
     return caps.isRationed(destination);
   }
 
-  /** Whether a cap beyond our own link is known to bind on the way there. Any thread may call. */
+  /** See {@link Caps#isHeldFurtherOn}. Any thread may call. */
   public boolean isHeldFurtherOn(String destination) {
-    return !rations.isEmpty()
-        && backlog
-            .custodian(destination)
-            .filter(next -> rations.beyondUntil(next, destination) > node.clock().now())
-            .isPresent();
+    return caps.isHeldFurtherOn(destination);
   }
 
   /** See {@link Notices#isOutOfReach}. Any thread may call. */
