@@ -50,3 +50,17 @@ The collector's log showed the heap filling to 122 MiB, of which 16 to 23 were l
 
 In three runs each, in turn, the peak went from 268, 269 and 268 MiB to 228, 229 and 233. A million names take 282, and the command itself takes 170.
 The cost is that limits which follow the heap fall with it: changes that wait there whole get 22 MiB, where they had 31.
+
+## Old garbage
+
+Version 0.7 peaked at 191 to 195 MiB where 0.6 had 166, and so failed the check against three times Knot's 60. **We suspected the new warm-up, but a small site skips it.**
+The JVM's own accounts put 19 MiB of the difference in the heap, of which only 2 were live. The collector's log showed no full collection at all: in JDK 25 the serial collector grows the heap to its limit first.
+Updates now make 40% more garbage, as each notes its names for the judging of late changes, and about 4 MiB a second outlive the young generation. So 0.6 had passed only because the check ends after 50,000 updates.
+
+| option | verdict |
+|---|---|
+| less garbage for an update | Not built. It would only put the same peak off. |
+| a lower limit for the heap | No: the largest names and changes that a site takes follow that limit. |
+| a full collection whenever the heap has grown by an eighth, above 30 MiB | Chosen. `HeapTrim` did that for G1 already. |
+
+The peak is now 170 MiB. The price is a pause of about 60 ms every 2.5 s while 7,000 updates a second go on, on a busy core.

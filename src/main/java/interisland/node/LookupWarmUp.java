@@ -37,16 +37,14 @@ final class LookupWarmUp {
 
   private static final int MAX_BYTES = 1232;
 
-  /** A site with a smaller heap is never busy, and needs the memory that the code would take. */
-  private static final long LEAST_HEAP_BYTES = 128 << 20;
-
   private static final List<String> DATA =
       List.of("A 192.0.2.1", "AAAA 2001:db8::1", "TXT text", "MX 1 h0.", "CNAME h0." + APEX);
 
   private LookupWarmUp() {}
 
   static void start() {
-    if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
+    // A small site is never busy, and needs the memory that the code would take.
+    if (Runtime.getRuntime().maxMemory() >= HeapTrim.SMALL_SITE_BYTES) {
       Thread.ofPlatform().name("warm-up").daemon().start(LookupWarmUp::tryToRun);
     }
   }
