@@ -2,6 +2,7 @@ package interisland.cluster.peer;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.cluster.peer.Redial.Outcome;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -29,8 +30,6 @@ final class PeerConnection {
   private static final int MAX_QUEUED_MESSAGES = 4096;
   private static final int SHORT_BYTES = 16 << 10;
   private static final int CONNECT_MS = 500;
-  private static final int RETRY_MS = 100;
-  private static final int REJECTED_RETRY_MS = 1000;
 
   /** A connection ends after one to two such idle periods, before the peer would give up on it. */
   private static final int IDLE_MS = TlsNetwork.SILENCE_MS / 3;
@@ -41,14 +40,16 @@ final class PeerConnection {
   private static final AlarmKind ALARM = AlarmKind.PEER_CREDENTIALS;
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 
-  /** A dead peer is tried ten times a second, and a new thread costs more than the attempt. */
+  /** A dead peer is tried again and again, and a new thread costs more than the attempt. */
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-out").daemon().factory());
 
   private final String address;
   private final PeerAddresses addresses;
   private final long beganNanos = System.nanoTime();
-  private volatile boolean ended;
+
+  /** Passed on to the lane's next attempt. */
+  final Redial redial;
 
   // Guarded by this.
   private final Queue<byte[]> queue = new ArrayDeque<>();
@@ -58,14 +59,15 @@ final class PeerConnection {
   private boolean used;
   private boolean closed;
 
-  private PeerConnection(String address, PeerAddresses addresses) {
+  private PeerConnection(String address, PeerAddresses addresses, Redial redial) {
+    this.redial = redial;
     this.addresses = addresses;
     this.address = address;
   }
 
   static PeerConnection start(
-      String address, PeerAddresses addresses, SSLContext tls, Alarms alarms) {
-    PeerConnection outbound = new PeerConnection(address, addresses);
+      String address, PeerAddresses addresses, Redial redial, SSLContext tls, Alarms alarms) {
+    PeerConnection outbound = new PeerConnection(address, addresses, redial);
     THREADS.execute(() -> outbound.run(tls, alarms));
     return outbound;
   }
@@ -96,10 +98,6 @@ final class PeerConnection {
     }
   }
 
-  boolean ended() {
-    return ended;
-  }
-
   synchronized void close() {
     closed = true;
     sendersMayWrite = false;
@@ -111,24 +109,23 @@ final class PeerConnection {
   }
 
   private void run(SSLContext tls, Alarms alarms) {
+    Outcome outcome = Outcome.BROKEN;
     try {
-      int pauseMs = converse(tls, alarms);
-      close();
-      Thread.sleep(pauseMs);
+      outcome = converse(tls, alarms);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      ended = true;
+      close();
+      redial.ended(outcome, System.nanoTime());
     }
   }
 
-  /** Returns how long to wait before another attempt. */
-  private int converse(SSLContext tls, Alarms alarms) throws InterruptedException {
+  private Outcome converse(SSLContext tls, Alarms alarms) throws InterruptedException {
     try (SocketChannel channel = connect();
         TlsWriter connection = new TlsWriter(tls, channel)) {
       synchronized (this) {
         if (closed) {
-          return 0;
+          return Outcome.FINISHED;
         }
         writer = connection;
       }
@@ -142,7 +139,7 @@ final class PeerConnection {
           connection.write(message);
         }
       } while (awaitWork());
-      return 0;
+      return Outcome.FINISHED;
     } catch (IOException | IllegalArgumentException e) {
       LOG.debug("connection to {} ended", address, e);
       if (e instanceof SSLHandshakeException) {
@@ -152,12 +149,13 @@ final class PeerConnection {
             "the TLS handshake failed ("
                 + e.getMessage()
                 + "); give both nodes the island's peer credentials");
-        return REJECTED_RETRY_MS;
+        return Outcome.BAD_HANDSHAKE;
       }
       if (e instanceof ConnectException) {
         alarms.clear(ALARM, address);
+        return Outcome.PORT_CLOSED;
       }
-      return RETRY_MS;
+      return Outcome.BROKEN;
     }
   }
 

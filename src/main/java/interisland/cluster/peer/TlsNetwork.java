@@ -138,14 +138,13 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     if (listener.isClosed()) {
       return;
     }
-    outbound
-        .compute(
-            lane,
-            (_, known) ->
-                known == null || known.ended()
-                    ? PeerConnection.start(address, addresses, tls, alarms)
-                    : known)
-        .offer(message);
+    PeerConnection connection = outbound.get(lane);
+    Redial redial = connection == null ? new Redial() : connection.redial;
+    if (redial.begin(System.nanoTime()) || connection == null) {
+      connection = PeerConnection.start(address, addresses, redial, tls, alarms);
+      outbound.put(lane, connection);
+    }
+    connection.offer(message);
   }
 
   @Override
@@ -239,6 +238,7 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
       secure.setNeedClientAuth(true);
       secure.startHandshake();
       handshaking.remove(socket);
+      outbound.values().forEach(each -> each.redial.hurry());
       ThreadPriority.WRITES.claim();
       socket.setSoTimeout(0);
       secure.getOutputStream().write(PeerConnection.WELCOME);
