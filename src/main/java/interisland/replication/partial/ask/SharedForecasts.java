@@ -25,6 +25,7 @@ final class SharedForecasts {
   private static final int AGE_DIVISOR = 256;
 
   private static final long LEAST_AGE_MS = 250;
+  private static final long UNSENT_AGE_MS = 2000;
 
   /**
    * What a pair of times is for.
@@ -38,7 +39,8 @@ final class SharedForecasts {
     @SuppressWarnings("ReferenceEquality") // a change of the plan makes new routes
     boolean suits(Span wanted, Routes present, long now) {
       // A name that has yet to leave may be about to miss a contact.
-      long ageMs = span.sentAt == 0 ? 0 : (early - now) / AGE_DIVISOR;
+      long ageMs =
+          Math.min((early - now) / AGE_DIVISOR, span.sentAt == 0 ? UNSENT_AGE_MS : Long.MAX_VALUE);
       return routes == present
           && Math.abs(now - madeAt) < Math.max(LEAST_AGE_MS, ageMs)
           && span.equals(wanted);
