@@ -57,7 +57,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private final Loop loop;
   private final Queue<Miss> arrived = new ConcurrentLinkedQueue<>();
 
-  /** The misses that are not yet in the log. A client's retries and repeats join them. */
+  /** The misses that have no result yet. A client's retries and repeats join them. */
   private final Map<String, CompletableFuture<Pending>> underWay = new ConcurrentHashMap<>();
 
   private final AtomicInteger queued = new AtomicInteger();
@@ -65,7 +65,8 @@ public final class BatchingIssuer implements TicketIssuer {
   private volatile long lastCameAt;
 
   // The ticket loop owns these.
-  private final Turns<Host, Miss> turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS);
+  private final Turns<Miss> turns;
+  private final UnfoldedTickets unfolded;
   private final Outlines outlines = new Outlines();
   private final Repeats repeats;
   private final LogIssuer log;
@@ -83,6 +84,8 @@ public final class BatchingIssuer implements TicketIssuer {
     this.views = views;
     replica = tickets.replica;
     loop = journal.loop;
+    turns = new Turns<>(MAX_UNFOLDED_PER_ADDRESS, loop.nanos());
+    unfolded = new UnfoldedTickets(loop.nanos());
     repeats = tickets.repeats;
     log = new LogIssuer(tickets, journal, this::leave);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
@@ -202,6 +205,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private final class Round {
     private final List<Miss> fresh = new ArrayList<>();
     private final List<Pending> ids = new ArrayList<>();
+    private final List<byte[]> freshFingerprints = new ArrayList<>();
 
     /** A store that has gone back to its checkpoint may lack answers that were shown. */
     private final boolean rebuilding = views.latest().position() > replica.peekPosition();
@@ -220,9 +224,12 @@ public final class BatchingIssuer implements TicketIssuer {
         fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));
       }
       terms.stored().prefetch(fingerprints);
-      for (int i = 0; i < misses.size(); i++) {
-        take(misses.get(i), fingerprints.get(i));
-      }
+      AfterBatch.handOut(
+          () -> {
+            for (int i = 0; i < misses.size(); i++) {
+              take(misses.get(i), fingerprints.get(i));
+            }
+          });
     }
 
     private void take(Miss miss, byte[] fingerprint) {
@@ -248,6 +255,11 @@ public final class BatchingIssuer implements TicketIssuer {
         log.add(miss, false);
       } else if (ticket != null && pending && tickets.standing.covers(ticket)) {
         repeat(miss, ticket);
+      } else if (ticket == null
+          && !application.question().confirm()
+          && unfolded.isShown(terms.era(), fingerprint)) {
+        leave(miss);
+        miss.result().complete(derived(miss, fingerprint));
       } else if (!open || (ticket != null && !(pending && hasDerivedId(ticket, fingerprint)))) {
         log.add(miss, false);
       } else if (!terms.allow(
@@ -256,12 +268,17 @@ public final class BatchingIssuer implements TicketIssuer {
           journal.unfolded() + fresh.size() + 1L)) {
         log.add(miss, true);
       } else {
-        ids.add(new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss)));
+        ids.add(derived(miss, fingerprint));
         fresh.add(miss);
+        freshFingerprints.add(fingerprint);
         queued.decrementAndGet();
         return true;
       }
       return false;
+    }
+
+    private Pending derived(Miss miss, byte[] fingerprint) {
+      return new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss));
     }
 
     /**
@@ -299,43 +316,51 @@ public final class BatchingIssuer implements TicketIssuer {
         return;
       }
       ByteWriter out = new ByteWriter(fresh.size() * USUAL_REQUEST_BYTES);
-      fresh.forEach(miss -> miss.application().write(out));
-      follow(journal.append(terms.era(), fresh.size(), out.finish()), fresh, ids);
+      UnfoldedTickets.Batch batch = unfolded.newBatch(terms.era(), fresh.size());
+      for (int i = 0; i < fresh.size(); i++) {
+        fresh.get(i).application().write(out);
+        batch.add(freshFingerprints.get(i), fresh.get(i).host());
+      }
+      Journal.Held held = journal.append(terms.era(), fresh.size(), out.finish());
+      var _ =
+          held.durable.whenComplete(
+              (durable, failure) -> AfterBatch.handOut(() -> end(batch, durable, failure)));
+      forgetOnceReleased(held, batch);
+    }
+
+    /** Shows the tickets, or fails them. If their era ended first, they are judged again. */
+    private void end(
+        UnfoldedTickets.Batch batch, @Nullable Boolean durable, @Nullable Throwable failure) {
+      if (Boolean.FALSE.equals(durable)) {
+        queued.addAndGet(fresh.size());
+        arrived.addAll(fresh);
+        return;
+      }
+      if (failure == null) {
+        batch.show();
+      }
+      for (int i = 0; i < fresh.size(); i++) {
+        Miss miss = fresh.get(i);
+        underWay.remove(miss.key(), miss.result());
+        if (failure == null) {
+          miss.result().complete(ids.get(i));
+        } else {
+          miss.result().completeExceptionally(failure);
+        }
+      }
     }
   }
 
-  /** Shows a batch's tickets once it is durable, and forgets its misses once it is folded. */
-  @SuppressWarnings("FutureReturnValueIgnored") // each outcome is passed on
-  private void follow(Journal.Held held, List<Miss> fresh, List<Pending> ids) {
-    held.durable.whenComplete(
-        (durable, failure) ->
-            AfterBatch.handOut(
-                () -> {
-                  for (int i = 0; i < fresh.size(); i++) {
-                    Miss miss = fresh.get(i);
-                    if (failure != null) {
-                      underWay.remove(miss.key(), miss.result());
-                      miss.result().completeExceptionally(failure);
-                    } else if (durable) {
-                      miss.result().complete(ids.get(i));
-                    }
-                  }
-                }));
-    held.released.thenRun(
-        () -> {
-          for (Miss miss : fresh) {
-            turns.done(miss.host());
-            if (miss.result().isDone()) {
-              underWay.remove(miss.key(), miss.result());
-            } else {
-              queued.incrementAndGet();
-              arrived.add(miss);
-            }
-          }
-          if (turns.hasNext() || !arrived.isEmpty()) {
-            wake();
-          }
-        });
+  /** Not part of the round, so that nothing keeps its misses meanwhile. */
+  private void forgetOnceReleased(Journal.Held held, UnfoldedTickets.Batch batch) {
+    var _ =
+        held.released.thenRun(
+            () -> {
+              batch.release(turns::done);
+              if (turns.hasNext() || !arrived.isEmpty()) {
+                wake();
+              }
+            });
   }
 
   private Expectation expectedAt(Miss miss) {

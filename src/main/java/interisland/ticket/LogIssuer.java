@@ -37,7 +37,7 @@ final class LogIssuer {
   private final Journal journal;
   private final Loop loop;
   private final Consumer<Miss> ended;
-  private final Turns<Host, Miss> turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS);
+  private final Turns<Miss> turns;
   private boolean inFlight;
   private boolean nearLimit;
 
@@ -48,6 +48,7 @@ final class LogIssuer {
     this.ended = ended;
     replica = tickets.replica;
     loop = journal.loop;
+    turns = new Turns<>(MAX_PROPOSED_PER_ADDRESS, loop.nanos());
   }
 
   /** Near a limit, the journals are folded first, so that the log counts their tickets too. */

@@ -12,6 +12,7 @@ final class OwnerCounts {
   /** A slot has the owner's two words, and then its count above its length. A free one has 0. */
   private static final int WORDS = 3;
 
+  private static final int HOST_BYTES = 2 * Long.BYTES;
   private static final int LENGTH_BITS = 5;
   private static final long LENGTH = (1 << LENGTH_BITS) - 1;
 
@@ -58,23 +59,46 @@ final class OwnerCounts {
     return word == 0 ? CountCache.UNKNOWN : word >>> LENGTH_BITS;
   }
 
+  /** The count that {@link #add} has made, or 0. Only the writer may call. */
+  long of(Host host) {
+    return words[find(words, host, HOST_BYTES) + 2] >>> LENGTH_BITS;
+  }
+
+  /** Changes a count, which takes no room while it is 0. */
+  void add(Host host, int change) {
+    long count = of(host) + change;
+    if (count == 0) {
+      remove(host, HOST_BYTES);
+    } else {
+      put(host, HOST_BYTES, count);
+    }
+  }
+
   void put(byte[] owner, long count) {
+    put(Host.of(owner), owner.length, count);
+  }
+
+  private void put(Host host, int length, long count) {
     if (2 * (size + 1) * WORDS > words.length) {
       grow();
     }
-    Host host = Host.of(owner);
-    int at = find(words, host, owner.length);
+    int at = find(words, host, length);
     size += words[at + 2] == 0 ? 1 : 0;
     long stamp = lock.writeLock();
     words[at] = host.high();
     words[at + 1] = host.low();
-    words[at + 2] = count << LENGTH_BITS | owner.length;
+    words[at + 2] = count << LENGTH_BITS | length;
     lock.unlockWrite(stamp);
   }
 
-  /** The owner must be there. Later owners move up, so that no search ends at the gap too soon. */
+  /** The owner must be there. */
   void remove(byte[] owner) {
-    int gap = find(words, Host.of(owner), owner.length);
+    remove(Host.of(owner), owner.length);
+  }
+
+  /** Later owners move up, so that no search ends at the gap too soon. */
+  private void remove(Host host, int length) {
+    int gap = find(words, host, length);
     long stamp = lock.writeLock();
     for (int at = next(words, gap); words[at + 2] != 0; at = next(words, at)) {
       int home = home(words, new Host(words[at], words[at + 1]));

@@ -4,20 +4,23 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /**
- * A queue for each owner, served in turn, so that a long one delays no other. An owner loses its
- * turns while it has its limit of items taken and not yet {@link #done}.
+ * A queue for each host, served in turn, so that a long one delays no other. A host loses its turns
+ * while it has its limit of items taken and not yet {@link #done}.
  */
-final class Turns<K, V> {
+final class Turns<V> {
   private final class Lane {
+    final Host host;
     final Deque<V> items = new ArrayDeque<>(1);
-    int taken;
     boolean inLine;
 
+    Lane(Host host) {
+      this.host = host;
+    }
+
     void joinLine() {
-      if (!inLine && !items.isEmpty() && taken < maxTaken) {
+      if (!inLine && taken(host) < maxTaken) {
         inLine = true;
         line.add(this);
       }
@@ -25,15 +28,21 @@ final class Turns<K, V> {
   }
 
   private final int maxTaken;
-  private final Map<K, Lane> lanes = new HashMap<>();
+  private final OwnerCounts taken;
+
+  /** Only those with items. */
+  private final Map<Host, Lane> lanes = new HashMap<>();
+
   private final Deque<Lane> line = new ArrayDeque<>();
 
-  Turns(int maxTaken) {
+  /** The salt is for {@link Host#hash}. */
+  Turns(int maxTaken, long salt) {
     this.maxTaken = maxTaken;
+    taken = new OwnerCounts(salt);
   }
 
-  void add(K owner, V item) {
-    Lane lane = lanes.computeIfAbsent(owner, _ -> new Lane());
+  void add(Host host, V item) {
+    Lane lane = lanes.computeIfAbsent(host, Lane::new);
     lane.items.add(item);
     lane.joinLine();
   }
@@ -42,7 +51,7 @@ final class Turns<K, V> {
     return !line.isEmpty();
   }
 
-  /** How many owners could be served now. */
+  /** How many hosts could be served now. */
   int waiting() {
     return line.size();
   }
@@ -50,21 +59,24 @@ final class Turns<K, V> {
   V take() {
     Lane lane = line.remove();
     V item = lane.items.remove();
-    lane.taken++;
+    taken.add(lane.host, 1);
     lane.inLine = false;
-    lane.joinLine();
+    if (lane.items.isEmpty()) {
+      lanes.remove(lane.host);
+    } else {
+      lane.joinLine();
+    }
     return item;
   }
 
-  int taken(K owner) {
-    return Objects.requireNonNull(lanes.get(owner)).taken;
+  long taken(Host host) {
+    return taken.of(host);
   }
 
-  void done(K owner) {
-    Lane lane = Objects.requireNonNull(lanes.get(owner));
-    if (--lane.taken == 0 && lane.items.isEmpty()) {
-      lanes.remove(owner);
-    } else {
+  void done(Host host) {
+    taken.add(host, -1);
+    Lane lane = lanes.get(host);
+    if (lane != null) {
       lane.joinLine();
     }
   }

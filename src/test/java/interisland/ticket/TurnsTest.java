@@ -8,7 +8,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
-  private final Turns<Character, String> turns = new Turns<>(2);
+  private final Turns<String> turns = new Turns<>(2, 0);
+
+  private static Host host(char letter) {
+    return new Host(0, letter);
+  }
 
   private List<String> takeAll() {
     List<String> taken = new ArrayList<>();
@@ -20,10 +24,10 @@ class TurnsTest {
 
   @Test
   void ownersAlternateAndEachStopsAtItsShare() {
-    Stream.of("a1", "a2", "a3", "a4", "b1").forEach(item -> turns.add(item.charAt(0), item));
+    Stream.of("a1", "a2", "a3", "a4", "b1").forEach(item -> turns.add(host(item.charAt(0)), item));
     assertThat(takeAll()).containsExactly("a1", "b1", "a2");
-    assertThat(turns.taken('a')).isEqualTo(2);
-    turns.done('a');
+    assertThat(turns.taken(host('a'))).isEqualTo(2);
+    turns.done(host('a'));
     assertThat(takeAll()).containsExactly("a3");
   }
 }
