@@ -7,7 +7,6 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
@@ -28,14 +27,10 @@ final class OffHeap {
   private static final long LARGE_BYTES = 32 << 10;
   private static final long LONG_STRETCH_BYTES = 16 << 20;
   private static final long BLOCK_ALIGNMENT = 64;
+  private static final long MIN_RETIRED_ALLOWANCE_BYTES = 16 << 20;
 
-  /** The snapshots that were current are by then replaced, or the cleaner has had its turn. */
-  private static final Duration MOMENT = Duration.ofMillis(50);
-
-  private static final int FILLER_BYTES = 64 << 10;
-
-  /** More than the young generation holds. */
-  private static final int MOST_FILLERS = 1024;
+  /** Blocks are retired at the rate of edits, whatever the size of the zones. */
+  private static final long MAX_RETIRED_ALLOWANCE_BYTES = 64 << 20;
 
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
@@ -93,13 +88,10 @@ final class OffHeap {
   private static final TreeMap<Long, Hole> BY_ADDRESS = new TreeMap<>();
   private static final TreeSet<Hole> BY_SIZE =
       new TreeSet<>(Comparator.comparingLong(Hole::bytes).thenComparingLong(Hole::address));
-  private static final RetiredBlocks RETIRED = new RetiredBlocks();
   private static long packedEnd;
   private static long allocatedBytes;
-  private static boolean reclaiming;
-
-  @SuppressWarnings("UnusedVariable") // the compiler would otherwise drop the garbage
-  private static volatile byte @Nullable [] filler;
+  private static long retiredBytes;
+  private static long leastRetiredSinceCollection;
 
   private OffHeap() {}
 
@@ -134,29 +126,32 @@ final class OffHeap {
 
   /**
    * Notes that only snapshots still need a block. It is freed when the collector finds them gone.
+   * Busy snapshots die young; one that lived long needs a whole collection, which the Java heap
+   * might never call for, so ask for one whenever such blocks have piled up.
    */
   static synchronized void retire(long bytes) {
-    RETIRED.add(bytes);
-    reclaimIfDue();
-  }
-
-  private static synchronized void reclaimIfDue() {
-    if (!reclaiming && RETIRED.needYoungCollection(allocatedBytes)) {
-      reclaiming = true;
-      soon(OffHeap::reclaim);
+    retiredBytes += bytes;
+    long allowance =
+        Math.clamp(
+            (allocatedBytes - retiredBytes) / 8,
+            MIN_RETIRED_ALLOWANCE_BYTES,
+            MAX_RETIRED_ALLOWANCE_BYTES);
+    if (retiredBytes - leastRetiredSinceCollection > allowance) {
+      collectSoon();
     }
   }
 
-  /** Asks for a whole collection, however few blocks await one. */
-  static void collectSoon() {
-    soon(OffHeap::collectWhole);
+  static synchronized void collectSoon() {
+    leastRetiredSinceCollection = retiredBytes;
+    Thread.ofPlatform().name("zone-reclaim").daemon().start(OffHeap::collect);
   }
 
   static synchronized void free(long address, long wanted, boolean retired) {
     Hole block = new Hole(address, blockBytes(wanted));
     allocatedBytes -= block.bytes();
     if (retired) {
-      RETIRED.freed(wanted);
+      retiredBytes -= wanted;
+      leastRetiredSinceCollection = Math.min(leastRetiredSinceCollection, retiredBytes);
     }
     long start = address;
     long end = block.end();
@@ -183,63 +178,11 @@ final class OffHeap {
     return allocatedBytes;
   }
 
-  private static void soon(Runnable task) {
-    Thread.ofPlatform()
-        .name("zone-reclaim")
-        .daemon()
-        .start(
-            () -> {
-              waitAMoment();
-              task.run();
-            });
-  }
-
-  private static void reclaim() {
-    if (beginYoungCollection()) {
-      collectYoung();
-      waitAMoment();
-      if (needsWholeCollection()) {
-        collectWhole();
-      }
-    }
-    synchronized (OffHeap.class) {
-      reclaiming = false;
-      reclaimIfDue();
-    }
-  }
-
-  /** False if one has come by itself. */
-  private static synchronized boolean beginYoungCollection() {
-    boolean needed = RETIRED.needYoungCollection(allocatedBytes);
-    if (needed) {
-      RETIRED.youngCollectionBegins();
-    }
-    return needed;
-  }
-
-  /** Java has no call for this, so it fills the young generation with garbage. */
-  private static void collectYoung() {
-    var witness = new WeakReference<>(new Object());
-    for (int i = 0; i < MOST_FILLERS && !witness.refersTo(null); i++) {
-      filler = new byte[FILLER_BYTES];
-    }
-    filler = null;
-  }
-
-  private static synchronized boolean needsWholeCollection() {
-    return RETIRED.needWholeCollection(allocatedBytes);
-  }
-
-  private static void collectWhole() {
-    synchronized (OffHeap.class) {
-      RETIRED.wholeCollectionBegins();
-    }
-    System.gc();
-  }
-
-  private static void waitAMoment() {
+  private static void collect() {
     try {
-      Thread.sleep(MOMENT);
+      // The snapshots that were current a moment ago are by then replaced.
+      Thread.sleep(Duration.ofMillis(50));
+      System.gc();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
