@@ -16,4 +16,7 @@ began = time.monotonic()
 mail_to_corp()
 sent = outcomes()
 took = time.monotonic() - began
-verdict(sent[0] == "deferred" and sent[-1] == "sent", f"{sent} in {took:.1f} s, with a round trip of {TRIP} s")
+verdict(
+    sent[0] == "deferred" and sent[-1] == "sent",
+    f"{sent} in {took:.1f} s, with a round trip of {TRIP} s",
+)

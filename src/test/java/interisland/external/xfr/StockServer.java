@@ -73,8 +73,9 @@ public final class StockServer implements AutoCloseable {
           pidfile: ""
           directory: "%s"
           use-syslog: no
-        """;
-    run(start.formatted(port, folder) + rest, "unbound", "-d", "-c");
+        """
+            .formatted(port, folder);
+    run(start + rest, "unbound", "-d", "-c");
   }
 
   private String bind(String[] key, List<String> zones, boolean secondary, List<Integer> peers) {
