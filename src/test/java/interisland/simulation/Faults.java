@@ -6,6 +6,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.DataFolder;
+import interisland.cluster.peer.MemoryNetwork;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -183,11 +184,7 @@ final class Faults {
         disk.onSync(() -> world.scheduler.spend(syncMs));
         undo(machine + "'s syncs no longer take " + syncMs + " ms", () -> disk.onSync(() -> {}));
       }
-      case LOSSY_PEER ->
-          disturb(
-              site,
-              () -> site.lan.setLossAt(machine.address, random.nextDouble(0.3)),
-              () -> site.lan.setLossAt(machine.address, 0));
+      case LOSSY_PEER -> losePackets(machine, random.nextDouble(0.3));
       case PLANNED_STOP -> stop(machine);
       case CLOCK_JUMP -> jumpClocks(List.of(machine));
       case ISLAND_CLOCK_JUMP -> jumpClocks(List.copyOf(site.machines()));
@@ -255,6 +252,24 @@ final class Faults {
             }
           });
     }
+  }
+
+  /** The heaviest losses also stall the stream from the leader. */
+  private void losePackets(Machine machine, double share) {
+    MemoryNetwork lan = machine.site.lan;
+    String leader = machine.site.leader().orElse(machine).address;
+    disturb(
+        machine.site,
+        () -> {
+          lan.setLossAt(machine.address, share);
+          if (share > 0.2) {
+            lan.stall(leader, machine.address);
+          }
+        },
+        () -> {
+          lan.setLossAt(machine.address, 0);
+          lan.endStall(leader, machine.address);
+        });
   }
 
   private void disturb(Site site, Runnable fault, Runnable cure) {

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
+import interisland.origin.update.Applied;
 import interisland.origin.update.Transaction;
 import interisland.zone.file.ZoneFiles;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** The leader is cut off in one direction under load, and the other two go on answering. */
@@ -24,6 +28,8 @@ class LeaderCutTest {
 
   /** When its peers dial a silent node anew. */
   private static final int REDIAL_MS = 1600;
+
+  private record Route(String from, String to) {}
 
   private World world;
   private Site site;
@@ -58,11 +64,45 @@ class LeaderCutTest {
     assertThat(others).allMatch(node -> node.gateway().cluster().status().term() == term);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerRefusesNothingWhileTcpSendsALostSegmentAgain(boolean mute) {
+    start(1);
+    Machine follower = follower();
+    Route route = routeOf(follower, mute);
+    site.lan.stall(route.from(), route.to());
+    var update = update(follower);
+    load(List.of(follower), 3000);
+    site.lan.endStall(route.from(), route.to());
+    world.run(1000);
+    assertThat(update).isCompletedWithValue(1);
+    assertThat(refused).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 1000", "true, false, 1000", "false, true, 4000", "true, true, 4000"})
+  void aFollowerThatIsCutFromItsLeaderRefusesUpdates(boolean mute, boolean onlyTcp, int withinMs) {
+    start(1);
+    Machine follower = follower();
+    Route route = routeOf(follower, mute);
+    if (onlyTcp) {
+      site.lan.stall(route.from(), route.to());
+    } else {
+      site.lan.cut(route.from(), route.to());
+    }
+    var update = update(follower);
+    world.run(withinMs);
+    assertThat(update).isCompletedWithValue(0);
+    var later = update(follower);
+    world.run(500);
+    assertThat(later).isCompletedWithValue(0);
+  }
+
   @Test
   void aGatewayThatWasRemovedWhileCutOffFailsItsHealthCheck() {
     start(1);
     Machine leader = site.leader().orElseThrow();
-    Machine removed = site.machines().get((site.machines().indexOf(leader) + 1) % 3);
+    Machine removed = follower();
     for (Machine other : site.machines()) {
       site.lan.cut(other.member.address(), removed.member.address());
       site.lan.cut(removed.member.address(), other.member.address());
@@ -105,12 +145,27 @@ class LeaderCutTest {
 
   private void load(List<Machine> readers, int millis) {
     for (int ms = 0; ms < millis; ms += STEP_MS) {
-      Rr added = new Rr(Name.of("n" + names + ".earth."), Type.A, 60, new byte[4]);
-      var update = List.of(new Transaction(EARTH, List.of(), List.of(added)));
-      var _ = site.machines().get(names++ % 3).gateway().updater().apply(update);
+      var _ = update(site.machines().get(names % 3));
       readers.forEach(this::read);
       world.run(STEP_MS);
     }
+  }
+
+  /** Gives how many transactions were saved. */
+  private CompletableFuture<Integer> update(Machine node) {
+    Rr added = new Rr(Name.of("n" + names++ + ".earth."), Type.A, 60, new byte[4]);
+    var update = List.of(new Transaction(EARTH, List.of(), List.of(added)));
+    return node.gateway().updater().apply(update).thenApply(Applied::count);
+  }
+
+  private Machine follower() {
+    return site.machines().get((site.machines().indexOf(site.leader().orElseThrow()) + 1) % 3);
+  }
+
+  /** From a follower that is to be mute, and else to it. */
+  private Route routeOf(Machine follower, boolean mute) {
+    String leader = site.leader().orElseThrow().address;
+    return mute ? new Route(follower.address, leader) : new Route(leader, follower.address);
   }
 
   private void read(Machine node) {

@@ -318,6 +318,12 @@ public final class Fence implements Views {
         .anyMatch(peer -> peer.member.equals(member) && peer.responsive());
   }
 
+  /** Whether datagrams go both ways between this node's peer port and that of every other voter. */
+  public boolean reachesAll() {
+    return register.hasEntered()
+        && register.peers().stream().allMatch(peer -> peer.answersPings(beats));
+  }
+
   /** The peers that reply, but have lately left several pings in a hundred unanswered. */
   public List<Member> lossyPeers() {
     return register.peers().stream()

@@ -34,8 +34,8 @@ final class FencePeer {
   /** How often a reply to the regular ping follows a ping that had none. An outage counts once. */
   final Trend losses = new Trend(Duration.ofSeconds(20), 50, 0.04);
 
-  /** The beat of the last regular ping that was answered. The thread that receives owns it. */
-  private long answeredBeat;
+  /** The beat of the last regular ping that was answered. The thread that receives sets it. */
+  private volatile long answeredBeat;
 
   private final AtomicInteger quietBeats = new AtomicInteger();
 
@@ -85,6 +85,11 @@ final class FencePeer {
       losses.add(beat - answeredBeat > BEATS_A_PING, nanos);
       answeredBeat = beat;
     }
+  }
+
+  /** Whether the peer has answered one of the last three regular pings. */
+  boolean answersPings(long beat) {
+    return beat - answeredBeat <= SILENT_AFTER_BEATS;
   }
 
   void giveUp() {

@@ -89,6 +89,7 @@ final class Participant
   private final FloorExchange floors;
   private final Applier applier;
   private final Dissent dissent = new Dissent(this::withhold);
+  private final Stall stall = new Stall();
   private final Comparer comparer;
   private final Scrubber scrubber;
   private final FolderOpener opener;
@@ -478,6 +479,9 @@ final class Participant
 
   @Override
   public void cutOff() {
+    if (stall.mayPass(environment.raft().nanos()) && readers.reachesAll()) {
+      return;
+    }
     environment
         .state()
         .execute(

@@ -23,6 +23,11 @@ public interface Readers {
    */
   default void strand() {}
 
+  /** On any thread: whether every other voter answers the fence's pings. */
+  default boolean reachesAll() {
+    return false;
+  }
+
   /**
    * On any thread: the floor of the newest view, for a peer that has started. Empty if that view is
    * in doubt.

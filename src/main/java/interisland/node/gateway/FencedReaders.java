@@ -32,6 +32,11 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   }
 
   @Override
+  public boolean reachesAll() {
+    return fence.reachesAll();
+  }
+
+  @Override
   public Optional<Floor> floorForPeer() {
     return fence.floorForPeer(state.epoch());
   }

@@ -1,10 +1,13 @@
 package interisland.cluster.peer;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.time.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,6 +27,7 @@ public final class MemoryNetwork {
   private final Map<Route, byte[]> lastSent = new HashMap<>();
   private final Map<Route, Long> lastArrival = new HashMap<>();
   private final Set<Route> cuts = new HashSet<>();
+  private final Map<Route, List<byte[]>> stalled = new HashMap<>();
   private long minDelayNanos = 100_000;
   private long maxDelayNanos = 500_000;
   private final Map<String, Double> lossAt = new HashMap<>();
@@ -97,6 +101,18 @@ public final class MemoryNetwork {
     cuts.add(new Route(from, to));
   }
 
+  /** Holds back what is sent in this direction, as TCP does behind a lost segment. */
+  public void stall(String from, String to) {
+    stalled.putIfAbsent(new Route(from, to), new ArrayList<>());
+  }
+
+  /** Sends what {@link #stall} has held back. */
+  public void endStall(String from, String to) {
+    Route route = new Route(from, to);
+    requireNonNullElse(stalled.remove(route), List.<byte[]>of())
+        .forEach(message -> carry(route, message));
+  }
+
   /** Ends a connection, after what is on its way, whether or not its sender has died. */
   public void hangUp(String from, String to) {
     byte[] last = lastSent.remove(new Route(from, to));
@@ -116,6 +132,11 @@ public final class MemoryNetwork {
   private void carry(Route route, byte[] message) {
     assertThat(message.length).isLessThanOrEqualTo(PeerNetwork.MAX_MESSAGE_BYTES);
     if (cuts.contains(route)) {
+      return;
+    }
+    List<byte[]> held = stalled.get(route);
+    if (held != null) {
+      held.add(message);
       return;
     }
     lastSent.put(route, message);
