@@ -31,6 +31,11 @@ def tuples(records):
     return [tuple(record) for record in records]
 
 
+def is_local(name):
+    """Whether Mars answers this from its own zones, whatever the writers have made an alias."""
+    return name.endswith("mars.") and not name.startswith(("n", "q", "x"))
+
+
 class Judge:
     def __init__(self, folder, forge=None):
         self.folder, self.found, self.counts = Path(folder), defaultdict(list), Counter()
@@ -1034,10 +1039,7 @@ class Judge:
 
     def times(self):
         """Always measured, but judged only if each gateway had cores of its own and the generator kept up."""
-        local = [
-            name.endswith("mars.") and name[0] != "n" and not name.startswith(("q", "x"))
-            for name, _ in self.questions
-        ]
+        local = [is_local(name) for name, _ in self.questions]
         windows, lags = defaultdict(lambda: [0, 0]), Counter()
         for due, latency, lag, question, *_ in LOOKUP.iter_unpack(
             (self.folder / "mars.lookups").read_bytes()

@@ -2,10 +2,12 @@
 """The second record: delegations, DNAME, aliases across zones, signed and local zones, TLS and HTTPS, and islands of any size.
 Each zone has one writer whose updates have a prerequisite, so every version is known without asking the product. See the README."""
 import argparse
+import base64
 import json
 import multiprocessing
 import os
 import random
+import secrets
 import shutil
 import signal
 import ssl
@@ -31,8 +33,8 @@ def arguments(words):
     parser.add_argument(
         "--faults",
         type=lambda t: [w for w in t.split(",") if w],
-        default=NODE + ["link", "relay", "come", "local"] + QUICK + ["hide"],
-        help="of " + ",".join(NODE + LINK + QUICK + SLOW + ["come", "local"]),
+        default=NODE + ["link", "relay", "come", "local"] + QUICK + ["hide", "hub", "mail"],
+        help="of " + ",".join(NODE + LINK + QUICK + SLOW + ["come", "local", "hub", "mail"]),
     )
     parser.add_argument("--hub", default="earth", help="the party that luna is linked to")
     for option, default in (
@@ -112,6 +114,7 @@ class World(Writers):
             capture_output=True,
         )
         self.context = ssl.create_default_context(cafile=self.folder / "http.pem")
+        self.add_limited_keys()
         for n, (name, node) in enumerate(self.nodes.items()):
             os.kill(node["pid"], signal.SIGKILL)
             os.waitpid(node["pid"], 0)
@@ -137,6 +140,17 @@ class World(Writers):
         for name in self.nodes:
             self.start(name)
         assert all(map(self.await_health, self.nodes)), "the lab did not start"
+
+    def add_limited_keys(self):
+        self.limited_token = secrets.token_hex(32)
+        self.limited_key = "hmac-sha256:limited.:" + base64.b64encode(os.urandom(32)).decode()
+        rights = (
+            f'rights = ["update"]\nnames = {M.LIMITED_NAMES}\ntypes = {list(M.LIMITED_TYPES)}\n'
+        )
+        for island in ISLANDS:
+            with open(self.lab / "lab.shared" / f"{island}.secrets.toml", "a") as file:
+                file.write(f'\n[tokens.limited]\nsecret = "{self.limited_token}"\n{rights}')
+                file.write(f'\n[[tsig]]\nkey = "{self.limited_key}"\n{rights}')
 
     def process(self, jobs):
         started = multiprocessing.Process(target=self.side_by_side, args=(jobs,))
@@ -258,6 +272,8 @@ class World(Writers):
             ]
             + [
                 partial(self.repeat, LINK, 8, 25, self.link_fault),
+                partial(self.repeat, ["hub"], 15, 30, self.ask_hub),
+                partial(self.repeat, ["mail"], 1, 4, self.check_mail),
                 partial(self.repeat, QUICK, 0, 3, self.give),
                 partial(self.repeat, SLOW, 2, 12, self.give),
             ]

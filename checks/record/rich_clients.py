@@ -316,6 +316,9 @@ class Clients:
             k: reply.get(k) for k in ("role", "answering", "tickets_open", "requests_sent")
         } | {
             "alarms": reply.get("alarms", []),
+            "sources": {
+                s["origin"]: s["source"] for s in reply.get("misses", {}).get("sources", [])
+            },
             "zones": {
                 z["zone"]: (z["serial"], z["whole"], z["origin"], z["stale"])
                 for z in reply.get("zones", [])

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections import Counter
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -28,6 +29,7 @@ class Operator(Clients):
         super().__init__(folder, o)
         self.rng, self.processes = random.Random(o.seed), {}
         self.busy = {island: threading.Lock() for island in ISLANDS}
+        self.linking, self.mailed = threading.Lock(), Counter()
         self.origin = {zone: spec[0] for zone, spec in M.ZONES.items()}
         self.written, self.skipped, self.restored = {}, 0, set()
 
@@ -212,7 +214,7 @@ class Operator(Clients):
 
     def link_fault(self, what):
         ends = self.rng.choice([("earth", "orbiter"), ("orbiter", "mars"), (self.o.hub, "luna")])
-        with self.span(what, ends=ends) as facts:
+        with self.linking, self.span(what, ends=ends):
             if what == "relay":
                 self.command("lab", "kill", "orbiter", "--dir", self.lab)
                 if self.rng.random() < 0.5:
@@ -238,6 +240,65 @@ class Operator(Clients):
                     )
             self.rest(2, 16)
             self.link("up", *ends)
+
+    def fetch(self, island, name, kind, seconds):
+        """Asks until there is an answer. Says whether it began with a miss, and whether it came."""
+        began, statuses = now(), []
+        while 200 not in statuses and now() < began + seconds * 1e6:
+            time.sleep(0.3 * bool(statuses))
+            statuses.append(self.ask(self.rng.choice(self.members[island]), "r0", name, kind))
+        return 202 in statuses, 200 in statuses
+
+    def ask_hub(self, what):
+        """Cuts the far island off. Luna then misses a name of a zone that its hub holds whole."""
+        hub = self.o.hub
+        if hub not in ISLANDS:
+            return False
+        (far,) = set(ISLANDS) - {hub, "luna"}
+
+        def state():
+            held, asking = (self.status(self.rng.choice(self.members[i])) for i in (hub, "luna"))
+            return {
+                zone
+                for zone, (_, whole, origin, _) in held["zones"].items()
+                if whole
+                and origin == far
+                and asking["sources"].get(far) == hub
+                and not asking["zones"].get(zone, [None, False])[1]
+                and zone not in M.COME + ["h.earth.", "mv.earth."]
+            }
+
+        with self.linking:
+            if not (zones := state()):
+                return time.sleep(1) or False
+            zone = self.rng.choice(sorted(zones))
+            with self.span(what, hub=hub, far=far, zone=zone) as facts:
+                self.link("down", far, "orbiter")
+                name = f"u{self.rng.randrange(10**6)}.s0.{zone}"
+                facts["missed"], facts["answered"] = self.fetch("luna", name, M.A, 45)
+                self.link("up", far, "orbiter")
+
+    def check_mail(self, what):
+        """Misses a mail domain, and then only looks whether its related names have come too."""
+        zone = self.rng.choice(M.MAIL_ZONES)
+        island = self.rng.choice([each for each in ISLANDS if each != self.origin[zone]])
+        if self.mailed[island, zone] == M.MAIL_DOMAINS:
+            return False
+        domain, related = M.mail_names(zone, self.mailed[island, zone])
+        self.mailed[island, zone] += 1
+
+        def is_held(name):
+            r = self.call(self.rng.choice(self.members[island]), f"/v1/explain?name={name}")
+            return r["status"] == 200 and r["reply"]["status"] != "miss"
+
+        with self.span(what, island=island, domain=domain) as facts:
+            facts["missed"], facts["answered"] = self.fetch(island, domain, M.MX, 90)
+            began, lacking = now(), related
+            while (lacking := [n for n in lacking if not is_held(n)]) and now() < began + 45e6:
+                time.sleep(0.3)
+            facts["lacking"] = lacking
+        for name in related:
+            self.ask(self.rng.choice(self.members[island]), "r0", name, M.A)
 
     def until(self, holds, what, seconds=120):
         began = now()

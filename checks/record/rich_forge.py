@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Forges faults into a clean record of rich.py, one at a time, and requires its judge to name each. Usage: rich_forge.py RECORD"""
+"""Forges faults into a clean record of rich.py, one at a time, and requires its judge to name each. Usage: rich_forge.py RECORD
+The record must be of a run with `--faults hide,hub,mail`."""
 import sys
 
 import rich_judge
@@ -73,7 +74,53 @@ def skip(events):
     del e["records"][next(n for n, r in enumerate(e["records"]) if r[1] == M.TXT)]
 
 
+def change(kind, holds, **fields):
+    def forge(events):
+        next(e for e in events[kind] if holds(e)).update(fields)
+
+    return forge
+
+
+def miss_beside_hide(name):
+    """Mars has caught up by the end, and a name that exists may never miss."""
+
+    def forge(events):
+        hide = next(e for e in events["span"] if e["what"] == "hide")
+        sent = hide["from"] if name == "s0.earth." else events["settle"][-1]["at"]
+        answer = next(
+            e
+            for e in events["ask"]
+            if e["status"] == 200 and e["final"] and e["name"] == "d.a.a.a.earth."
+        )
+        ticket = {"status": 202, "type": M.CNAME, "reply": {"ticket": "0" * 32}, "name": name}
+        events["ask"].append(answer | ticket | {"node": "mars-1", "sent": sent, "got": sent + 1})
+
+    return forge
+
+
 FORGERIES = {
+    "a forbidden update that is saved": (
+        "what it may not",
+        change("overstep", lambda e: e["code"] == 5, code=0),
+    ),
+    "a forbidden update that is refused and applied": (
+        "what it may not",
+        change("overstep", lambda e: e["code"] == 403, found=(0, "")),
+    ),
+    "a limited key that is refused its own names": (
+        "sound update is refused",
+        change("update", lambda e: e["limited"], rcode=5, reply=b""),
+    ),
+    "a silent hub": (
+        "leaves a miss unanswered",
+        change("span", lambda e: e["what"] == "hub", answered=False),
+    ),
+    "no related name": (
+        "does not bring",
+        change("span", lambda e: e["what"] == "mail" and e["missed"], lacking=["mx."]),
+    ),
+    "a name that exists misses in a hide": ("held name misses", miss_beside_hide("s0.earth.")),
+    "a denial misses after catching up": ("held name misses", miss_beside_hide("d.a.a.a.earth.")),
     "a wrong address": (
         "not its serial's",
         rewrite(

@@ -3,7 +3,6 @@
 import itertools
 import pickle
 import re
-import struct
 import sys
 from bisect import bisect_right
 from collections import Counter, defaultdict
@@ -108,6 +107,9 @@ class Judge:
             self.serials,
             self.inboxes,
             self.keeping,
+            self.limited_keys,
+            self.hubs,
+            self.related_names,
             self.health,
         ):
             step()
@@ -813,13 +815,109 @@ class Judge:
                     ):
                         return True
 
+    def is_behind_hide(self, island, name, sent):
+        """A `hide` under a wildcard gives the hidden names to the zone above. Until a replica has that
+        version, it denies nothing in that zone. If it is whole, it gives no wildcard's answer either.
+        """
+        zone = "earth."
+        if island == "earth" or next(up for up in M.above(name) if up in M.ZONES) != zone:
+            return False
+        made = [e for e in self.events["version"] if e["zone"] == zone]
+        saved = dict(self.saved[zone])
+        shown = max(
+            (r for r, known in self.seen[island, zone].items() if known[0] < sent), default=0
+        )
+        whole = zone in M.WHOLE[island] or self.during(
+            ("subscribe",), 0, sent, zone=zone, island=island
+        )
+
+        def finds(e, name):
+            return M.Version(zone, e["records"]).find(name)[0]
+
+        # A version may be the origin's from when it was made until the next is known to be saved.
+        seams = [
+            rank(zone, e["serial"])
+            for e in made
+            if self.during(
+                ("hide",), e["at"], min(sent, saved.get(rank(zone, e["serial"]) + 1, NEVER))
+            )
+            and e["at"] < sent
+            and finds(e, "h.earth.") == "wild"
+        ]
+        return any(
+            shown <= rank(zone, e["serial"]) < max(seams, default=0)
+            and finds(e, name) in ["absent"] + ["wild"] * bool(whole)
+            for e in made
+        )
+
+    def limited_keys(self):
+        self.counts["G updates saved with a limited key"] = sum(
+            e["rcode"] == 0 and e["limited"] for e in self.events["update"]
+        )
+        for e in self.events["overstep"]:
+            where = f"{self.t(e['sent'])} {e['node']} {e['zone']} {e['how']} {e['code']} {e['had']} {e['found']}"
+            self.counts[f"G forbidden updates with {e['how']} and {e['code']}"] += 1
+            saved, refused, silent = (
+                (0, 5, (None, 2)) if e["how"] == "key" else (200, 403, (-1, 0, 503))
+            )
+            unsettled = self.during(("move", *BACK), e["sent"], e["at"], 3 * S) or self.during(
+                BACK, 0, e["at"], island=e["node"][:-2]
+            )
+            if e["code"] == saved or e["found"] not in (None, e["had"]) and not unsettled:
+                self.fail("G", "a limited key has changed what it may not", where)
+            elif e["code"] not in (refused, *silent) and not unsettled:
+                self.fail("G D9", "a forbidden update is not refused as such", where)
+
+    def hubs(self):
+        for s in self.by_kind["hub"]:
+            self.counts["HUB misses answered while their origin was cut off"] += (
+                s["missed"] and s["answered"]
+            )
+            left = self.during(
+                ("unsubscribe", "refill"),
+                s["began"],
+                s["at"],
+                60 * S,
+                island=s["hub"],
+                zone=s["zone"],
+            )
+            if (
+                not s["answered"]
+                and not left
+                and not self.during(BACK, s["began"], s["at"], 60 * S)
+            ):
+                self.fail(
+                    "HUB",
+                    "a hub that holds the zone leaves a miss unanswered",
+                    f"{self.t(s['began'])} {s}",
+                )
+
+    def related_names(self):
+        for s in self.by_kind["mail"]:
+            self.counts["RELATED misses that brought their names"] += (
+                s["missed"] and not s["lacking"]
+            )
+            if (
+                s["missed"]
+                and s["lacking"]
+                and not self.ordered(s["island"], s["domain"], s["began"], s["at"])
+            ):
+                self.fail(
+                    "RELATED",
+                    "a miss does not bring its related names",
+                    f"{self.t(s['began'])} {s}",
+                )
+
     def keeping(self):
         for (island, name), times in self.missed.items():
             held = sorted(self.held.get((island, name), []))
             for sent in times:
-                if (before := held[: bisect_right(held, sent)]) and not self.ordered(
-                    island, name, before[-1], sent
-                ):
+                before = held[: bisect_right(held, sent)]
+                if not before or self.ordered(island, name, before[-1], sent):
+                    continue
+                if self.is_behind_hide(island, name, sent):
+                    self.counts["(held denials that missed behind a hide)"] += 1
+                else:
                     self.fail(
                         "T6 F12 B19",
                         "a held name misses with no order",

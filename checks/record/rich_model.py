@@ -54,6 +54,9 @@ WHOLE = {
     "mars": ["earth.", "f.earth.", "sn.earth.", "h.earth."],
     "luna": ["mars.", "s3.earth.", "mv.earth."],
 }
+MAIL_ZONES, MAIL_DOMAINS = ["p.earth.", "p.mars."], 24
+LIMITED_NAMES = [label + zone for zone in ZONES for label in ("m.", "a.", "*.a.", "*.b.")]
+LIMITED_TYPES = {"A": A, "TXT": TXT, "CNAME": CNAME, "MX": MX}
 LABELS = ["a", "b", "c"]
 OWNERS = (
     [f"{x}." for x in LABELS + ["*"]]
@@ -167,11 +170,35 @@ def soa(zone, serial):
     )
 
 
+def mail_names(zone, n):
+    """A mail domain, and the names that the manual says a miss of it brings. No other step asks for them."""
+    domain, host = f"d{n}.post.{zone}", f"mx{n}.post.{zone}"
+    return domain, [
+        host,
+        f"spf{n}.post.{zone}",
+        "_25._tcp." + host,
+        "_dmarc." + domain,
+        "_mta-sts." + domain,
+    ]
+
+
+def may_edit(owner, kind):
+    """Whether the limited key and token may change this set."""
+    return kind in LIMITED_TYPES.values() and any(
+        owner.endswith(name[1:]) if name[0] == "*" else owner == name for name in LIMITED_NAMES
+    )
+
+
 def base(zone, rng):
     """What never changes: the apex, the delegations to the fixed zones below, and a few names."""
     out = {(zone, NS, 300, wire("ns.invalid."))} | {
         (f"s{n}.{zone}", A, 300, bytes([10, 0, 0, n])) for n in range(4)
     }
+    for n in range(MAIL_DOMAINS * (zone in MAIL_ZONES)):
+        domain, (host, policy, *_) = mail_names(zone, n)
+        out.add((domain, MX, 300, b"\0\n" + wire(host)))
+        out.add((domain, TXT, 300, txt(f"v=spf1 include:{policy[:-1]} -all")))
+        out.add((host, A, 300, bytes([10, 0, 1, n])))
     for child, (_, signing, _) in ZONES.items():
         if parent(child) == zone and child not in COME + LOCAL + [
             "f.earth.",

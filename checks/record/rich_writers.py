@@ -1,4 +1,5 @@
 """The second record's writers. Each zone has one, whose updates have the last version as their prerequisite."""
+import json
 import random
 import struct
 import time
@@ -22,6 +23,33 @@ class Writers(Operator):
             flags, (answer, _, more) = M.parse(reply)
             if not flags & 15 and answer and answer[0][1] == M.TXT and more[0][0] == zone:
                 return M.serial_of(more[0]), answer[0][3][1:].decode()
+
+    def overstep(self, rng, zone, had, old, new, body):
+        """Tries a change with the limited key or token, which may not make all of it."""
+        node, sent = rng.choice(self.members[self.origin[zone]]), now()
+        if rng.random() < 0.5:
+            reply = self.exchange(
+                node, wire.signed(rng.randbytes(2) + body, self.limited_key), "tcp"
+            )
+            how, code = "key", reply[3] & 15 if reply else None
+        else:
+            lists = {
+                verb: M.zone_text(r for r in records if r[1] != M.SOA).splitlines()
+                for verb, records in (("delete", old - new), ("add", new - old))
+            }
+            line = json.dumps({"zone": zone} | lists).encode() + b"\n"
+            bearer = {"Authorization": "Bearer " + self.limited_token}
+            how, code = "token", self.call(node, "/v1/updates", line, more=bearer)["status"]
+        self.note(
+            "overstep",
+            node=node,
+            zone=zone,
+            sent=sent,
+            how=how,
+            code=code,
+            had=had,
+            found=self.read_mark(zone),
+        )
 
     def write(self, zone):
         """Sends each change until it is known to be saved. The prerequisite lets it apply only once."""
@@ -103,10 +131,15 @@ class Writers(Operator):
                 + rr(M.soa(zone, serial), 1, 0)
                 + b"".join(edits)
             )
-            began, message, tries = now(), None, 0
+            message, tries, limited = None, 0, rng.random() < 0.3
+            touched = {r[:2] for r in old ^ new if r[1] != M.SOA or M.ZONES[zone][1]}
+            if limited and not all(M.may_edit(*each) for each in touched):
+                self.overstep(rng, zone, (serial, mark), old, new, body)
+                limited = False
+            key = self.limited_key if limited else self.ends["tsig"]
             while now() < self.end + 100e6:
                 if not message or rng.random() < 0.6:  # else the same bytes go again
-                    message = wire.signed(rng.randbytes(2) + body, self.ends["tsig"])
+                    message = wire.signed(rng.randbytes(2) + body, key)
                 node, how, sent = (
                     rng.choice(self.members[self.origin[zone]]),
                     rng.choice(["tcp"] + ["tls"] * self.o.tls + ["udp"] * (len(message) < 1400)),
@@ -125,6 +158,7 @@ class Writers(Operator):
                     serial=(serial + 1) % 2**32,
                     mark=str(count),
                     tries=tries,
+                    limited=limited,
                     reply=reply if rcode else None,
                 )
                 if rcode == 0:

@@ -577,6 +577,33 @@ class CutsTest {
     expect(hub, WWW, Answer.Status.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartialReplicaThatIsBehindAHideDeniesNothingOnlyIfAWildcardTookTheNames(boolean wildcard) {
+    String held = "mail.earth.";
+    String absent = "no.mail.earth.";
+    earth.add(FARM, NAMES);
+    earth.update(EARTH, List.of(), List.of(held));
+    List<String> backlog = IntStream.range(0, 2000).mapToObj(n -> "n" + n + "." + held).toList();
+    backlog.forEach(hub::ask);
+    sea.run(10_000);
+    expect(hub, held, Answer.Status.OK);
+    expect(hub, absent, Answer.Status.NXDOMAIN);
+    cutOff.add("hub");
+    sea.network.bytesPerSecond = 1000;
+    earth.update(EARTH, List.of(), backlog);
+    sea.run(1000);
+    earth.update(EARTH, List.of(), List.of(wildcard ? "*.earth." : "other.earth."));
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    cutOff.clear();
+
+    boolean missed =
+        sea.scheduler.runUntil(() -> hub.status(absent) == Answer.Status.MISS, 120_000);
+    assertThat(missed).isEqualTo(wildcard);
+    assertThat(hub.status(held)).isEqualTo(Answer.Status.OK);
+    expect(hub, absent, Answer.Status.NXDOMAIN);
+  }
+
   @Test
   void aNewSuffixAboveALocalZoneLeavesItsWildcardWorking() {
     var rootless = new Archipelago("earth-luna", "earth-mars");
