@@ -85,7 +85,7 @@ def miss_beside_hide(name):
     """Mars has caught up by the end, and a name that exists may never miss."""
 
     def forge(events):
-        hide = next(e for e in events["span"] if e["what"] == "hide")
+        hide = [e for e in events["span"] if e["what"] == "hide"][-1]
         sent = hide["from"] if name == "s0.earth." else events["settle"][-1]["at"]
         answer = next(
             e

@@ -18,8 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * past which the fullest of them pays. Any thread may use it.
  */
 public final class HeapBudget {
-  /** The budget that all ports of this process share. */
-  public static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
+  /** The budget that all ports of this process share. A borrowed heap does not raise it. */
+  public static final HeapBudget PROCESS =
+      new HeapBudget(Long.getLong("interisland.heap", Runtime.getRuntime().maxMemory()));
 
   /** Charges are rounded up to this, so that most changes take no lock. */
   private static final int STEP_BYTES = 4 << 10;

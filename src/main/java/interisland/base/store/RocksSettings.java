@@ -1,6 +1,7 @@
 package interisland.base.store;
 
 import com.github.luben.zstd.util.Native;
+import interisland.base.heap.HeapBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ final class RocksSettings {
    * quarter.
    */
   private static final long BUFFER_UNIT =
-      Runtime.getRuntime().maxMemory() <= 256 * MIB ? MIB / 4 : MIB;
+      HeapBudget.PROCESS.heapBytes() <= 256 * MIB ? MIB / 4 : MIB;
 
   private static final int LARGE_VALUE_BYTES = 4 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(RocksSettings.class);

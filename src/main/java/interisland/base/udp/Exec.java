@@ -16,6 +16,14 @@ public final class Exec {
 
   private Exec() {}
 
+  /** Sets a variable for the programs that this process runs, or is replaced by. */
+  public static void export(String name, String value) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      Linux.call(
+          "setenv", arena.allocateFrom(name).address(), arena.allocateFrom(value).address(), 1);
+    }
+  }
+
   /**
    * Ends every thread at once, as a kill would, and closes all files but the standard streams. The
    * first word is the program's path. It returns only by throwing.

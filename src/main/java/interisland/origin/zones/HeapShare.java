@@ -1,6 +1,7 @@
 package interisland.origin.zones;
 
 import interisland.base.health.Refusal;
+import interisland.base.heap.HeapBudget;
 import interisland.dns.Rr;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,7 +13,7 @@ public final class HeapShare {
   private final AtomicLong taken = new AtomicLong();
 
   public HeapShare() {
-    this(Runtime.getRuntime().maxMemory() / 4);
+    this(HeapBudget.PROCESS.heapBytes() / 4);
   }
 
   public HeapShare(long limit) {

@@ -52,6 +52,29 @@ class SmallMachineIT {
   }
 
   @Test
+  void aGatewayThatShrankBorrowsAHeapToApplyWhatItTookBefore() throws Exception {
+    try (Drill drill = Drill.alone("small-replay", 1)) {
+      restart(drill, "earth", "2g");
+      String held = text(1500);
+      update(drill, "", held);
+      update(drill, held, text(1500));
+      drill.kill("earth-1");
+      Path folder = drill.lab().lab().folder();
+      // This start runs out of heap, before or after the command has returned.
+      var _ = start(drill, "earth", "256m");
+      Path note = folder.resolve("earth-1/data/out-of-heap");
+      await().atMost(PATIENCE).until(() -> Files.exists(note));
+      restart(drill, "earth", "256m");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> Files.readString(folder.resolve("earth-1/node.log")).contains("usual heap"));
+      restart(drill, "earth", "256m");
+      drill.await("earth-1", "keys.earth.", "nodata");
+      assertThat(note).doesNotExist();
+    }
+  }
+
+  @Test
   void bodiesThatTheHeapCannotHoldAreRefused() throws Exception {
     try (Drill drill = Drill.alone("small-bodies", 1)) {
       restart(drill, "earth", "256m");
@@ -268,7 +291,12 @@ class SmallMachineIT {
 
   static void restart(Drill drill, String island, String memory) throws Exception {
     drill.kill(island + "-1");
-    Shell.run(
+    start(drill, island, memory).ok();
+    drill.await(island + "-1", "absent." + island + ".", "nxdomain");
+  }
+
+  private static Shell.Result start(Drill drill, String island, String memory) throws Exception {
+    return Shell.run(
             "env",
             "INTERISLAND_JAVA_OPTIONS=-XX:MaxRAM=" + memory,
             Shell.LAUNCHER,
@@ -276,8 +304,6 @@ class SmallMachineIT {
             "start",
             island + "-1",
             "--dir",
-            drill.lab().lab().folder())
-        .ok();
-    drill.await(island + "-1", "absent." + island + ".", "nxdomain");
+            drill.lab().lab().folder());
   }
 }
