@@ -1,5 +1,6 @@
 package interisland.node.recovery;
 
+import static interisland.tools.lab.RunningLab.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import interisland.base.codec.Json;
 import interisland.federation.plan.Contact;
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -63,11 +65,10 @@ class SmallMachineIT {
       // This start runs out of heap, before or after the command has returned.
       var _ = start(drill, "earth", "256m");
       Path note = folder.resolve("earth-1/data/out-of-heap");
-      await().atMost(PATIENCE).until(() -> Files.exists(note));
+      eventually(() -> assertThat(note).exists());
       restart(drill, "earth", "256m");
-      await()
-          .atMost(PATIENCE)
-          .until(() -> Files.readString(folder.resolve("earth-1/node.log")).contains("usual heap"));
+      eventually(
+          () -> assertThat(folder.resolve("earth-1/node.log")).content().contains("usual heap"));
       restart(drill, "earth", "256m");
       drill.await("earth-1", "keys.earth.", "nodata");
       assertThat(note).doesNotExist();
@@ -297,13 +298,13 @@ class SmallMachineIT {
 
   private static Shell.Result start(Drill drill, String island, String memory) throws Exception {
     return Shell.run(
-            "env",
-            "INTERISLAND_JAVA_OPTIONS=-XX:MaxRAM=" + memory,
-            Shell.LAUNCHER,
-            "lab",
-            "start",
-            island + "-1",
-            "--dir",
-            drill.lab().lab().folder());
+        "env",
+        "INTERISLAND_JAVA_OPTIONS=-XX:MaxRAM=" + memory,
+        Shell.LAUNCHER,
+        "lab",
+        "start",
+        island + "-1",
+        "--dir",
+        drill.lab().lab().folder());
   }
 }
