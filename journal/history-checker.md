@@ -367,3 +367,11 @@ the other partial zone, by 35 s in one run and 20 s in the next. A follower whos
 
 P7's bound had to give way in one case: an island that is upgraded before its origin asks again for what it holds (5,530 requests for 4,674 names).
 Only names that were missed before its format rose may count twice.
+
+## A hide under a wildcard
+
+The second record once found held denials that missed for 7 s with no order about them. A replica of `earth.` was behind after a cut, and Earth had hidden `h.earth.` while `*.earth.` existed.
+The wildcard then answers for the hidden names. The seam that says so may not name them, so it covers the whole zone. `CutsTest` confirms it: the same backlog and hide, with no wildcard, cause no miss.
+
+The judge excuses a miss only if all of these hold. The name is in that zone, and the wildcard was there during a hide. The island had not yet shown that version. And a version that it may then have had denies the name, or answers it by a wildcard in a whole copy.
+Excusing the zone for a minute, as other orders do, would have hidden a lost name. Two forgeries hold the edges: a name that exists, and a denial after the replica has caught up.

@@ -42,8 +42,23 @@ A large transaction is also checked before it is proposed, since its command alo
 - A copy reads a large name again for each part, and a builder rewrites it for each 4 MiB. Speed was not measured.
 - Tables are outside the heap, and still need memory. With 45 MB of large names, gateways that were told of 256 MiB peaked at 400 and 335 MiB, in one run of `names_at_the_room_of_a_small_heap`.
 
-## What is left
+## A heap borrowed from the disk
 
-A gateway that joins with less heap, or restarts with less, may have to apply entries that were logged under a larger room. One of those can still end it at each start. `shrunk_gateway_replays_large_name` shows it.
+A gateway that joins with less heap, or restarts with less, may have to apply entries that were logged under a larger room. One of those ended it at each start.
+At the failure an addition of 15 MB was in the heap six times over, and a replacement needs twice that. [No trimming of copies](bugs/shrunk_gateway_replays_large_name.md) fits that into 89 MiB.
+
+| option | |
+|---|---|
+| Find such an entry before applying it | It can come as a long command, as a short one that deletes a large name, in a feed, or as effects. Checks at single ways in had failed twice before. |
+| A larger limit for every small heap | The serial collector fills what it is given, so the kernel would end the gateway instead. |
+| Borrow whenever the last start did not finish | Each power cut or kill during a start would cost a file of 1 GiB and a second start. |
+| **Borrow after a start that ran out of heap** | Chosen (`BorrowedHeap`). Java leaves a note as it ends. The next start maps its heap from a file in the data folder, which the kernel can page out on a machine with no swap. |
+
+That run keeps the budgets of the small heap, so it logs the small room. It then makes a checkpoint, and starts the gateway anew.
+The note is left only until the island knows the gateway's room, since a later failure has another cause.
+
+The cost is one failed start, and two more. The loan is at most half of the free disk, so a nearly full disk can still be too small.
+
+## What is left
 
 By reading, an origin that is asked for a name of a million small records in a signed zone still makes an object of each before it refuses (`ProvedVerdicts`). So does a primary's IXFR that touches such a name (`IxfrAdmission`, `Route`).

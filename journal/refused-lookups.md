@@ -49,3 +49,23 @@ One run of the record's plan `timed` on c257fcb5, with eight cores beside three 
 Beside it, `gateways_fail_in_turn_in_a_drain` had 22% and 11% late, and one run gave no verdict. Earlier builds had 0.05 to 0.31%, alone on their machine.
 
 Two suspects were mended afterwards: the threads' ranks changed while a gateway returned, and a gateway with no view repeated its passed misses. Neither was shown to be the cause, since the generator cannot keep up on four cores.
+
+## A stall of TCP is no cut
+
+With loss at one follower, its HTTP lookups and updates were still refused now and then. TCP sends a lost segment again after 0.2 s, and after 0.6 s if that is lost too. By then the follower had taken the log's silence for a cut from its leader, which fails all that waits.
+
+| option | verdict |
+|---|---|
+| Wait longer for every cut | A real cut would hold updates past the promised second. |
+| Shorten TCP's timeout | It takes Linux 6.15 and a socket's descriptor, which Java does not give. It makes stalls rarer, and ends none. |
+| **Ask the fence, whose pings are datagrams** | Chosen (`Stall`). While every peer has answered one of its last three, the silence counts only after 3 s. |
+
+Only the regular pings count, and not the replies to lookups' rounds. Those come to another port, so they pass a firewall that shuts the peer port.
+A cut of TCP alone now holds updates for 3.5 s before they are refused, where it was 0.6 s.
+
+| loss each way | updates and HTTP lookups that failed before | after |
+|---|---|---|
+| 5%, two runs of a minute each | 0 of 1,440 | 0 of 1,440 |
+| 12%, one run of 40 s each | 186 of 480 | 0 of 480 |
+
+So the 6% that we had once seen at 5% loss was a rare long stall, and the script uses 12%.

@@ -1,6 +1,6 @@
 # A gateway with less memory ends at every start
 
-**Open.** Script: `checks/known/shrunk_gateway_replays_large_name.py`. It has no K id. It was left by [the mend for large names](../large-names.md#what-is-left).
+**Mended** by [a borrowed heap](../large-names.md#a-heap-borrowed-from-the-disk). Script: `shrunk_gateway_replays_large_name`. It has no K id.
 
 **How it shows.** A lone gateway of 2 GiB takes 15 MB of records at one name, and is killed or stopped at once. With 256 MiB it then ends with `OutOfMemoryError` at every start. Nothing is lost.
 
@@ -13,7 +13,7 @@
 | killed 1 s or 5 s after the update, started with 256 MiB | serves |
 | after failed starts, run for 8 s with 2 GiB, then started with 256 MiB | serves, with the update |
 
-**Options.** None was built.
+**Options** that were not built.
 
 | option | why not |
 |---|---|

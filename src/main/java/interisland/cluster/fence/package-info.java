@@ -17,7 +17,8 @@
 ///   in 100 ms, a burst of 1,024 may wait 250 ms for the view, and the rest are refused. HTTP,
 ///   transfers and TCP wait up to 5 s for the view, unless the node is cut off from its leader or
 ///   removed. Once they would be refused, `/healthz` fails until the node is within half a second
-///   of its peers. The peer that answers its queries is not behind, and so passes.
+///   of its peers. The peer that answers its queries is not behind, and so passes. While all peers
+///   answer its pings, the log's silence counts as a cut only after 3 s.
 /// - A node's state is found to be wrong: It refuses until it has a view from after its refill. It
 ///   also refuses while its zones are in dispute. It still counts in its peers' rounds, which need
 ///   only its floor. It can also read the voters, so members can be changed.
