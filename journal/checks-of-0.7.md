@@ -35,14 +35,18 @@ The link, the crash and the skip of 20100033 were mended. So was [the refusal of
 
 | seeds at ffee0820 | what failed |
 |---|---|
-| 20201250 | a subscriber skipped serials in a move. It does not with dc03e502, but that run differs, so one cause is not proved |
-| 20200563, 20200948, 20202024 | a move did not finish in time; untraced |
+| 20201250 | a subscriber skipped serials in a move. [Its cause](late-and-long-papers.md#a-tail-that-was-given-up-too-soon) was that of dc03e502 |
+| 20200563, 20200948, 20202024 | a move did not finish in time. These were not traced, but [two like them were](late-and-long-papers.md#papers-that-never-come) |
 | 20201042, 20201467, 20201568, 20202054 | a replica did not catch up in time, some under a daily cap; untraced |
 | 20201494, 20201502 | a shared name was not sent in time; untraced |
 | 20200943 | the check of related names, whose count at a hub was mended for a like seed |
 | 20200195 | the simulation's last comparison read a file that it had damaged, and that the gateway had not read yet |
 
 That is three times the share of failures at 35c3a8b9. The simulation draws more, but the new code is not ruled out.
+
+### A file that the check read first
+
+The last comparison of stores reads every value, and so can be the first to read one that the simulation damaged. Skipping that gateway would have hidden a damage that is never mended. The gateway must now mend it, converge again and pass the whole comparison, and no more damage may be found than was done. Seed 20200195 passes so at ffee0820.
 
 ## The scripts
 

@@ -47,11 +47,25 @@ It takes 16 MB instead of up to a quarter of the heap, and reads the history onc
 
 ## The independent check
 
-It moved a zone there and back past absent subscribers, with 0.6 as giver, taker and subscriber, and killed the new island after a renumbering. Every serial arrived. Long papers were not tried on real processes, and the simulation draws neither late nor long ones.
+It moved a zone there and back past absent subscribers, with 0.6 as giver, taker and subscriber, and killed the new island after a renumbering. Every serial arrived. Long papers were not tried on real processes.
 
 ## A tail that was given up too soon
 
 Seed 20100033 then skipped 30 serials. A subscriber's first copy was still on a slow link when the origin asked whether its tail was needed. It had no replica, and said no. It now keeps silent until it has the list that tells of that tail.
+
+A trace of seed 20201250 at ffee0820 showed the same cause: an island with no replica declined two tails and a first copy, and then got a copy of sequence 8. It also showed that the mend was too narrow. That island's list already told of a tail, but an earlier one, so it would still have declined a later. A subscriber now waits for the list that tells of that very end. It also declines no first copy until it has the list with that zone.
+
+## Drawing them
+
+The simulation now carries a deed ahead of its papers, in an export. Its links cannot carry 4 MiB, so in one seed of three a switch sends all papers as long ones go. The first 150 seeds with a move found three faults, each now in `OddMovesTest`.
+
+| fault | mend |
+|---|---|
+| **A loss.** A giver's operator had ordered its copy removed once the taker had it. The suffix came back without papers, the unknown keeper passed for another island, and the only copy went. | No keeper is no other island. |
+| When the papers then came, that copy was renumbered like a zone that had been added early, and its subscribers skipped. | A kept copy keeps its sequences. |
+| A zone was published ahead of its papers and hidden again. They renumbered it backwards, and its subscribers withheld it for good. | A zone that was ever listed keeps its sequences. |
+
+Other failures were the drawn operator's. It opened the suffix and added some other file, which nothing can check before the papers come, so it now adds the last export or waits. An export also brings the giver's new keys, and the statement with the papers may be signed by a retired one. The suffix then stays closed until the operator opens it, as its alarm asks, so no deed is carried in a seed that rotates keys.
 
 ## Papers that never come
 

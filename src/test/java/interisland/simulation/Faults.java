@@ -77,6 +77,10 @@ final class Faults {
   final List<Kind> kinds = new ArrayList<>();
   long mostClockErrorMs;
   int struck;
+
+  /** How many disks have been damaged. */
+  int damaged;
+
   private final Trial trial;
   private final World world;
   private final Workload workload;
@@ -321,7 +325,10 @@ final class Faults {
       switch (kind) {
         case OLD_DISK -> machine.disk = requireNonNull(copies.remove(machine));
         case EMPTY_DISK -> machine.disk = new MemoryDisk();
-        default -> machine.disk.damage(random);
+        default -> {
+          machine.disk.damage(random);
+          damaged++;
+        }
       }
       forgetful.put(machine.site, machine);
       trial.referee.note(machine + " loses its disk");

@@ -38,6 +38,10 @@ final class Move implements Story {
   private final Name wildcard;
   private final boolean hasParent;
   private final boolean hides;
+
+  /** Whether operators carry deeds in exports, and add the zone before its papers come. */
+  private final boolean hurries;
+
   private final MoveWatch watch;
   private final MovedSecrets secrets;
   private final MovedSerials serials;
@@ -60,6 +64,8 @@ final class Move implements Story {
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
     hides = zones.random.nextInt(4) == 0;
+    // An export also brings keys, which can cut off the papers that older ones have signed.
+    hurries = zones.random.nextInt(3) == 0 && !zones.rotatesKeys();
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
     serials = zones.watchSerials(apex);
@@ -83,12 +89,28 @@ final class Move implements Story {
       sites.stream()
           .filter(this::holds)
           .forEach(zones.random.nextInt(5) > 0 ? secrets::hide : secrets::publish);
+    } else if (draw > 8 && hurries && deedForTarget().isPresent()) {
+      deedForTarget().ifPresent(this::carryDeed);
     } else if (steps.isEmpty() || draw == 4) {
       chooseTarget();
       stepsLeft().stream().findFirst().ifPresent(Runnable::run);
     } else {
       zones.pick(steps).run();
     }
+  }
+
+  /** The directory of an island that has the deed, while that is on its way to the target. */
+  private Optional<Federation> deedForTarget() {
+    return sites.stream()
+        .flatMap(site -> zones.island(site).stream())
+        .map(island -> island.directory().federation())
+        .filter(known -> target.name().equals(known.holder(apex)) && !holds(target))
+        .findFirst();
+  }
+
+  /** The deed comes in an export, ahead of its papers. */
+  private void carryDeed(Federation export) {
+    zones.order(target, new DirectoryCommand.Introduce(export, true, true));
   }
 
   private void chooseTarget() {
@@ -217,12 +239,27 @@ final class Move implements Story {
     if (!holds || !site.equals(target)) {
       return Optional.empty();
     }
+    if (hurries && !zones.hasRestored() && lacksZoneAndPapers(island)) {
+      return lastExport().map(export -> () -> zones.add(site, export, true));
+    }
     if (island.suffixes().closed().contains(apex)) {
       return Optional.of(() -> open(site));
     }
     return island.state().view().zones().get(apex) == null
         ? Optional.of(() -> add(island))
         : Optional.empty();
+  }
+
+  private boolean lacksZoneAndPapers(Island taker) {
+    return taker.feeds().awaitsPapers(apex) && taker.state().view().zones().get(apex) == null;
+  }
+
+  /** With no papers to check it by, the operator must know which island's export is the last. */
+  private Optional<Zone> lastExport() {
+    return sites.stream()
+        .flatMap(site -> zones.own(site, apex).stream())
+        .filter(serials::isLast)
+        .findFirst();
   }
 
   /** The order races a change to every held name. */

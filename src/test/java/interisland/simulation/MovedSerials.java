@@ -113,6 +113,11 @@ final class MovedSerials {
     }
   }
 
+  /** Whether no island has made a later version than this. */
+  boolean isLast(Zone zone) {
+    return last != null && Arrays.equals(zone.head().digest(), last.head().digest());
+  }
+
   /** Whether a zone begins with the records that it last had, at that serial or a later one. */
   private boolean followsLast(Zone zone) {
     Ledger.Copy copy = new Ledger.Copy(zone, zone.head().digest());

@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.store.DamagedException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,9 @@ final class Trial {
 
   /** In one seed of so many, only the authority answers as a hub. */
   private static final int UNTRUSTING_EVERY = 7;
+
+  /** In one seed of so many, every deed's papers travel apart from it, as long ones do. */
+  private static final int LONG_PAPERS_EVERY = 3;
 
   final Set<String> trustedHubs;
   final Layout layout;
@@ -143,6 +147,9 @@ final class Trial {
             machine.gateway().callOut(servers.dialer(machine.site));
           }
           machine.gateway().island().partials().sources().trust(trustedHubs);
+          if (seed % LONG_PAPERS_EVERY == 0) {
+            machine.gateway().island().feeds().sendPapersApart();
+          }
           histories.watch(machine);
           givenSerials.watch(machine);
           hosts(machine.site).bars.watch(machine);
@@ -207,12 +214,10 @@ final class Trial {
         new Rationing(this).play();
       }
       new Convergence(this).await(() -> {});
-      agreements.forEach(Agreement::compareStores);
-      world.run(0);
+      compareStores();
       if (Math.floorMod(seed, EXTREMES_EVERY) >= EXTREMES_EVERY - ROLLBACKS) {
         new Rollback(this, sideZones).play();
-        agreements.forEach(Agreement::compareStores);
-        world.run(0);
+        compareStores();
       }
     } catch (Violation violation) {
       throw violation;
@@ -231,6 +236,27 @@ final class Trial {
         requests.names,
         requests.relayed,
         requests.sharedPayloads);
+  }
+
+  /**
+   * The comparison may be the first to read a file that was damaged on purpose. Its gateway must
+   * then mend it, as after any other read.
+   */
+  private void compareStores() {
+    for (int found = 0; ; found++) {
+      try {
+        agreements.forEach(Agreement::compareStores);
+        world.run(0);
+        return;
+      } catch (DamagedException damage) {
+        if (found == faults.damaged) {
+          throw damage;
+        }
+        referee.note("the comparison finds that " + damage.getMessage());
+        world.run(1000);
+        new Convergence(this).await(() -> {});
+      }
+    }
   }
 
   /** Clients come in bursts, so that requests share log entries and meet faults together. */

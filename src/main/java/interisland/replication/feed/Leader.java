@@ -45,6 +45,7 @@ final class Leader {
   private final Set<FeedCommand> proposed = new HashSet<>();
   private boolean reloaded;
   private long roomFrom;
+  volatile boolean papersApart;
   private volatile boolean keepsCopies = true;
 
   Leader(Context context, Supplier<Registry> registry, Reporter reporter, Inbox inbox) {
@@ -91,7 +92,7 @@ final class Leader {
       propose(new FeedCommand.Disown(), () -> {});
     }
     if (new Giving(context, registry.get()).due() != null) {
-      propose(new FeedCommand.Convey(), () -> {});
+      propose(new FeedCommand.Convey(papersApart), () -> {});
     }
     leadPartings();
     crowding.count(registry.get().feeds().values());

@@ -132,6 +132,45 @@ class OddMovesTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(titan);
   }
 
+  @Test
+  void aReleasedZoneStaysIfItsSuffixComesBackAheadOfItsPapers() {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    offer("luna");
+    earth.order(new FeedCommand.Release(APEX));
+    sea.couriers.holdUp("earth");
+    offer("earth");
+    assertThat(luna.directory.federation().holder(APEX)).isEqualTo("earth");
+    earth.order(new DirectoryCommand.Replace(luna.directory.federation()));
+    sea.run(70_000);
+    assertThat(earth.feeds.awaitsPapers(APEX)).isTrue();
+    assertThat(earth.zones().get(APEX)).isNotNull();
+
+    sea.couriers.release("earth");
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @Test
+  void latePapersDoNotRenumberAZoneThatOthersHaveSeen() {
+    startAndCutMarsOff();
+    addBeforeThePapers(luna, earth);
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+    reconnect();
+    edit(luna, 2);
+    long seen = mars.zone(FARM).head().sequence();
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    sea.run(70_000);
+
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+
+    assertThat(luna.zone(FARM).head().sequence()).isEqualTo(seen);
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
   /** A deed has room for the first number of zones without their followers, but not the second. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 16_000})
@@ -157,8 +196,10 @@ class OddMovesTest extends AbsentSubscriber {
     assertThat(rows(luna, FeedTable.LONG_PAPERS)).isEmpty();
   }
 
-  @Test
-  void aTailIsKeptForASubscriberWhoseFirstCopyIsOnItsWay() {
+  /** The second place is a later version's first copy, which no list has told of yet. */
+  @ParameterizedTest
+  @ValueSource(longs = {Control.Place.UNLISTED, 99})
+  void allIsKeptForASubscriberWhoseFirstCopyIsOnItsWay(long id) {
     sea = new Archipelago("earth-luna", "earth-mars", "luna-mars");
     earth = sea.found("earth");
     luna = sea.found("luna");
@@ -168,7 +209,7 @@ class OddMovesTest extends AbsentSubscriber {
     sea.run(70_000);
     assertThat(mars.zone(FARM).whole()).isFalse();
     sea.network.sent.clear();
-    var kept = new Control.Keeping(List.of(Control.Place.inTail(APEX, 5)));
+    var kept = new Control.Keeping(List.of(new Control.Place(APEX, id, 5)));
 
     earth.replica.entry(
         () ->

@@ -111,8 +111,16 @@ public sealed interface FeedCommand extends Command<Boolean> {
   /** The leader's: tells the subscribers from before a restore that their sessions are gone. */
   record Disown() implements FeedCommand {}
 
-  /** The leader's: signs over a suffix that an authority has offered to another island. */
-  record Convey() implements FeedCommand {}
+  /**
+   * The leader's: signs over a suffix that an authority has offered to another island.
+   *
+   * @param apart whether the papers go as long ones do, whatever their size
+   */
+  record Convey(boolean apart) implements FeedCommand {
+    public Convey() {
+      this(false);
+    }
+  }
 
   /** The leader's: sends an island more of the last transactions of zones that left the list. */
   record SendTails(String island) implements FeedCommand {}

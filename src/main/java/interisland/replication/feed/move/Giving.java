@@ -108,21 +108,21 @@ public record Giving(Context context, Registry registry) {
   }
 
   /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
-  public boolean sign(Hiding hiding) {
+  public boolean sign(Hiding hiding, boolean apart) {
     Deed deed = due();
     if (deed != null && deed.holder().equals(context.island())) {
       context.directory().convey(deed, new byte[0]);
     } else if (deed != null) {
       List<Zone> leaving = currentZones(goesWith(deed.suffix()));
-      convey(deed, papers(deed.suffix(), hiding));
+      convey(deed, papers(deed.suffix(), hiding), apart);
       leaving.forEach(zone -> registry.tenures.handOver(zone.apex(), deed));
     }
     return deed != null;
   }
 
-  private void convey(Deed deed, Papers papers) {
+  private void convey(Deed deed, Papers papers, boolean apart) {
     byte[] whole = papers.toBytes();
-    if (whole.length <= Directory.MAX_PAPERS_BYTES) {
+    if (!apart && whole.length <= Directory.MAX_PAPERS_BYTES) {
       context.directory().convey(deed, whole);
     } else {
       context.directory().convey(deed, papers.toAbridgedBytes(deed.suffix()));

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -135,6 +136,8 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       if (unchecked) {
         endWaitForUnknownZone(suffix);
       }
+      // A copy that was kept for export has its sequences already.
+      Set<Name> kept = Set.copyOf(suffixes.outdatedZones());
       Map<Name, ZoneSettings> settings = new HashMap<>();
       Objects.requireNonNullElse(papers.settings(), List.<ZoneSettings>of()).stream()
           .filter(ZoneSettings::hasValidBound)
@@ -152,7 +155,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       dropUnnamedFollowers(deed, followed);
       followed.stream()
           .filter(each -> deed.equals(registry.topology().deeds().of(each.apex())))
-          .forEach(each -> expectFollowers(each, unchecked));
+          .forEach(each -> expectFollowers(each, unchecked && !kept.contains(each.apex())));
       noteGiversSerials(papers, followed);
       if (papers.abridged()) {
         tenures.awaitPapers(suffix);
@@ -300,9 +303,17 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         && added != null
         && added.whole()
         && registry.tenures.isCurrent(added)
-        && !isListed(apex)) {
+        && !isListed(apex)
+        && !wasListedAhead(added, zone)) {
       goOnFrom(zone, added, islands);
     }
+  }
+
+  /** Whether others may have seen the zone's sequences, though it has been hidden since. */
+  private boolean wasListedAhead(Zone added, FollowerTable.Followed given) {
+    long least =
+        Strand.sequenceWithoutPapers(requireNonNull(registry.tenures.deeds().of(added.apex())));
+    return added.head().sequence() >= least && given.sequence() < least;
   }
 
   /** Renumbers a zone that was added ahead of its papers, and that no other island has seen. */

@@ -3,6 +3,7 @@ package interisland.replication.feed.registry;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
@@ -245,12 +246,12 @@ public final class Moves {
 
   /**
    * Whether another island is known to have the zone: its new holder lists it, or the suffix has
-   * come back with a version that another island keeps.
+   * come back with a version that another island keeps. Without papers, no keeper is known.
    */
   private boolean isSuperseded(Name apex) {
     if (isOurs(apex)) {
       Papers.Promise promise = registry.tenures.awaited().get(apex);
-      return promise != null && !promise.keeper().equals(context.island());
+      return promise != null && !List.of(context.island(), Deed.NOBODY).contains(promise.keeper());
     }
     Feed feed = holdersFeed(apex);
     Listing listing = feed == null ? null : feed.catalog.get(apex);

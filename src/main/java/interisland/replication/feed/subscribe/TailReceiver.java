@@ -246,25 +246,29 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
 
   private boolean needs(String origin, Control.Place place) {
     Name apex = place.apex();
+    boolean subscribed = ZonePattern.anyMatches(registry.settings.patterns, apex);
     if (place.id() == Control.Place.UNLISTED) {
       Zone zone = context.zone(apex); // it may still be an earlier origin's
       Feed from = registry.peek(origin);
       if (zone == null || !zone.whole()) {
-        // Until the list that tells of the tail has come, a first copy may be on its way.
+        // Until the list that tells of this tail has come, a first copy may be on its way.
         return from != null
             && from.wants(apex)
-            && !from.heartbeat.resumptions().tails().containsKey(apex);
+            && from.heartbeat.resumptions().tails().getOrDefault(apex, -1L)
+                < (subscribed ? place.sequence() : 0);
       }
       return !zone.info().origin().equals(context.island())
           && (zone.head().sequence() < place.sequence()
               || (from != null && from.forks.draining().contains(apex)));
     }
     Feed feed = registry.peek(origin);
-    boolean wanted =
-        ZonePattern.anyMatches(registry.settings.patterns, apex)
-            || (feed != null && feed.wants(apex));
-    return wanted
-        && (feed == null || feed.held(place.id()) == null)
-        && context.ledger().end(apex) != null;
+    if (feed == null) {
+      return subscribed;
+    }
+    // Until the zone is listed here, the copy of an earlier version may be on its way.
+    boolean listed = feed.catalog.get(place.id()) != null && registry.claims.speaksFor(feed, apex);
+    return (subscribed || feed.wants(apex))
+        && feed.held(place.id()) == null
+        && (context.ledger().end(apex) != null || (subscribed && !listed));
   }
 }
