@@ -708,7 +708,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `late-papers-check-no-file` | fixed | [notes](checking-pages-coder-and-papers.md#the-loss) |
 | `damaged-key-id-blames-the-keys` | open | [notes](checking-pages-coder-and-papers.md#a-false-alarm) |
 | `local-zone-starves-subscriber` | fixed | [notes](checking-fleets-and-sites.md#open) |
-| `clock-step-leaves-a-hub` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
+| `clock-step-leaves-a-hub` | fixed | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `requests-starve-a-thin-site` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
 | `uncovered-replica-repeats-a-serial` | fixed | [notes](local-zones.md#one-serial-for-two-zones) |
 | `relays-cap-keeps-nothing-for-misses` | open | [notes](bugs/caps-steps-and-stopped-gateways.md) |
@@ -727,7 +727,7 @@ The scripts after `gateways_fail_in_turn_in_a_drain` came from later checks, man
 | `foreign-zone-outlasts-a-move` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `heavy-load-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `exile-outlasts-the-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
-| `check-reads-unnoticed-damage` | open | [notes](twenty-thousand-seeds.md#the-failures) |
+| `check-reads-unnoticed-damage` | fixed | [notes](checks-of-0.7.md#a-file-that-the-check-read-first) |
 | `check-takes-a-load-for-an-update` | the check was right; fixed | [notes](bugs/second_load_deletes_first_loads_records.md) |
 | `check-ignores-the-local-zones-limit` | open | [notes](twenty-thousand-seeds.md#the-failures) |
 | `added-member-lacks-second-copies` | open | [notes](twenty-thousand-seeds.md#the-failures) |

@@ -20,7 +20,8 @@ In seed 881083, on `dac4029d`, the clocks skip an hour after every five minutes.
 **Cause.** `Bypass.isDeaf` counts a skipped hour as the hub's silence, if a message was under way. Ceres left its hub, heard it and went back, again and again. Its round trip was about as long as the time between two skips, so no session got far.
 With four more hours of patience in that phase, the seed ends 12 s after the last update, in place of 130 s. The limit is 100.
 
-**Open**, as `clock-step-leaves-a-hub`. The decision may depend only on replicated state and the time, so a mend needs the steps in that state. A single step costs only two changes of upstream.
+**Fix.** The decision may depend only on replicated state and the time, and the first guess was that the steps must be in that state. They need not. Halfway through the wait the leader logs a note, and the other half counts from it. A step, a suspension or the island's own outage then only brings the note forward. Timing the wait by elapsed time would have covered the step alone.
+The choice of a source for misses had the same fault, from a step of a minute on. That is the leader's alone, so it counts from its last start or step. `SilentHubTest` has both.
 
 ## A stopped gateway
 

@@ -14,6 +14,7 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
 import interisland.origin.update.Transaction;
 import interisland.replication.feed.FeedStatus;
+import interisland.replication.partial.ask.Sources;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -22,9 +23,11 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.xbill.DNS.Type;
 
 /** An outpost has Earth's feed from a hub, and a slower way to Earth through a relay. */
 class SilentHubTest {
@@ -34,11 +37,18 @@ class SilentHubTest {
   private World world = new World(blueprint(true, Hours.ALWAYS), 1).start();
 
   private static Blueprint blueprint(boolean hubFollows, Hours... hubHours) {
+    List<ZonePattern> follow = List.of(ZonePattern.of("earth."));
+    return hubFollows
+        ? blueprint(follow, follow, hubHours)
+        : blueprint(List.of(), List.of(ZonePattern.ALL), hubHours);
+  }
+
+  private static Blueprint blueprint(
+      List<ZonePattern> atHub, List<ZonePattern> atOutpost, Hours... hubHours) {
     Zone zone =
         ZoneFiles.parse(
             "earth. 300 IN SOA ns.earth. root.earth. 1 60 60 60 60\nearth. 300 IN NS ns.earth.\n",
             "earth");
-    List<ZonePattern> follow = List.of(ZonePattern.of("earth."));
     var always = Hours.ALWAYS;
     Zone own =
         ZoneFiles.parse(
@@ -60,16 +70,11 @@ class SilentHubTest {
                     1,
                     List.of(Name.of("hub.")),
                     List.of(new OwnZone(own, World.DAY)),
-                    hubFollows ? follow : List.of(),
+                    atHub,
                     true))
             .island(
                 new Blueprint.Island(
-                    "outpost",
-                    3,
-                    List.of(Name.of("outpost.")),
-                    List.of(),
-                    hubFollows ? follow : List.of(ZonePattern.ALL),
-                    true))
+                    "outpost", 3, List.of(Name.of("outpost.")), List.of(), atOutpost, true))
             .relay("spare")
             .link("earth", "spare", always, 64_000, 9 * World.MINUTE, Noise.NONE)
             .link("spare", "outpost", always, 64_000, 10, Noise.NONE);
@@ -174,7 +179,6 @@ class SilentHubTest {
   }
 
   @Test
-  @KnownBug("clock-step-leaves-a-hub")
   void aStepOfTheClocksIsNotTakenForAHubsSilence() {
     runHours(1);
     world.space.direction("outpost", "hub").down = true;
@@ -189,7 +193,43 @@ class SilentHubTest {
 
     world.skip(World.HOUR);
     runHours(0.2);
-    assertThat(upstream()).as("clock-step-leaves-a-hub").isEqualTo("hub");
+    assertThat(upstream()).isEqualTo("hub");
+  }
+
+  @Test
+  void norIsItTakenSoByTheMisses() {
+    world = new World(blueprint(List.of(), List.of(), Hours.ALWAYS), 1).start();
+    world.site("outpost").machines().forEach(each -> sources(each).trust(Set.of("hub")));
+    miss("a.earth.");
+    runHours(1);
+    assertThat(source()).isEqualTo("hub");
+    world.space.direction("outpost", "hub").down = true;
+    miss("b.earth.");
+    world.run(100);
+
+    world.skip(2 * World.HOUR);
+    world.run(100);
+    world.space.direction("outpost", "hub").down = false;
+    runHours(0.5);
+    assertThat(source()).isEqualTo("hub");
+
+    world.space.direction("outpost", "hub").down = true;
+    miss("c.earth.");
+    runHours(2);
+    assertThat(source()).isEqualTo("earth");
+  }
+
+  private static Sources sources(Machine machine) {
+    return machine.gateway().island().partials().sources();
+  }
+
+  private String source() {
+    return sources(world.site("outpost").machines().getFirst()).report("earth").source();
+  }
+
+  private void miss(String name) {
+    var desk = world.site("outpost").machines().getFirst().gateway().desk();
+    world.await(desk.issue(TicketHolders.REQUESTERS.getFirst(), Name.of(name), Type.A, false));
   }
 
   private void startWithDailyGaps() {

@@ -63,6 +63,10 @@ public final class FeedRow {
   boolean widened;
   boolean beating;
   boolean direct;
+
+  @JsonInclude(NON_DEFAULT)
+  long hubDoubtedAt;
+
   SortedMap<String, Long> formerSessions = new TreeMap<>();
 
   @JsonInclude(NON_NULL)

@@ -100,6 +100,15 @@ public final class UpstreamSession {
     row.direct = false;
   }
 
+  /** When a hub was last found to be late with an acknowledgement, or 0. */
+  public long doubtedAt() {
+    return row.hubDoubtedAt;
+  }
+
+  public void doubt(long now) {
+    row.hubDoubtedAt = now;
+  }
+
   /** Why the last session was given up, until a message applies again. */
   public @Nullable String rejection() {
     return row.rejection;

@@ -6,6 +6,7 @@ import interisland.federation.plan.Routes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.wire.Context;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -23,6 +24,19 @@ public final class Bypass {
   private static final long MOST_PATIENCE_MS = 6 * 3_600_000;
   private static final int ROUND_TRIPS_OF_PATIENCE = 2;
 
+  /** A message left at one time, and the plan had its acknowledgement back by another. */
+  private record Wait(long since, long back) {
+    long half() {
+      return Math.clamp(
+              ROUND_TRIPS_OF_PATIENCE * (back - since), LEAST_PATIENCE_MS, MOST_PATIENCE_MS)
+          / 2;
+    }
+
+    long end() {
+      return back + 2 * half();
+    }
+  }
+
   private final Context context;
   private final HubGaps gaps;
 
@@ -38,20 +52,47 @@ public final class Bypass {
     }
     boolean already = feed.session.isWith(feed.origin);
     return gaps.isAway(context.directory().routes(), feed.origin, hub, now, already)
-        || (isDeaf(hub, now) && hasWayRound(feed.origin, hub, now, already));
+        || (isDeaf(feed, hub, now, already) && hasWayRound(feed.origin, hub, now, already));
+  }
+
+  /**
+   * Whether half of the wait for the hub is over, and that has yet to be noted. The other half
+   * counts from the note, so that a step of the clocks or this island's own outage is not taken for
+   * the hub's silence.
+   */
+  boolean isDoubtDue(Feed feed, String hub, long now) {
+    return !hub.equals(feed.origin)
+        && feed.session.isWith(hub)
+        && waitFor(hub, now)
+            .filter(wait -> now >= wait.end() - wait.half() && !isDoubted(feed, wait, now))
+            .isPresent();
   }
 
   /** Whether the hub is long overdue with an acknowledgement. Any acknowledgement ends that. */
-  private boolean isDeaf(String hub, long now) {
-    long since =
-        context.transport().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
-    return now - since >= LEAST_PATIENCE_MS
-        && context.transport().roundTrip(hub, since).stream()
-            .anyMatch(back -> now - back >= patience(back - since));
+  private boolean isDeaf(Feed feed, String hub, long now, boolean already) {
+    return waitFor(hub, now)
+        .filter(wait -> now >= wait.end())
+        .filter(
+            wait ->
+                already
+                    || (isDoubted(feed, wait, now)
+                        && now - feed.session.doubtedAt() >= wait.half()))
+        .isPresent();
   }
 
-  private static long patience(long roundTripMs) {
-    return Math.clamp(ROUND_TRIPS_OF_PATIENCE * roundTripMs, LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  private static boolean isDoubted(Feed feed, Wait wait, long now) {
+    return wait.since <= feed.session.doubtedAt() && feed.session.doubtedAt() <= now;
+  }
+
+  /** The wait for the hub's acknowledgement, once that has lasted long enough to matter. */
+  private Optional<Wait> waitFor(String hub, long now) {
+    long since =
+        context.transport().unacknowledgedSince(hub, Transport.Channel.CONTROL).orElse(now);
+    return now - since < LEAST_PATIENCE_MS / 2
+        ? Optional.empty()
+        : context.transport().roundTrip(hub, since).stream()
+            .mapToObj(back -> new Wait(since, back))
+            .findAny();
   }
 
   /**

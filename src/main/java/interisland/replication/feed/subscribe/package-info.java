@@ -37,7 +37,8 @@
 ///   contacts have ended or it has a blackout. The island returns when the hub is at most an hour
 ///   later. A gap of less than a day is waited out if the hub has another like it within two days.
 /// - The hub acknowledges nothing, and the plan has a way round it. The island waits for the
-///   planned round trip and two more, but at least 30 minutes and at most six hours more. It
+///   planned round trip and two more, but at least 30 minutes and at most six hours more. The
+///   second half of that counts from a note in the log, so a step of the clocks cannot end it. It
 ///   returns when the hub acknowledges again.
 ///
 /// The hub keeps the island's zones and history while it is out of reach.

@@ -3,6 +3,7 @@ package interisland.replication.partial.ask;
 import static java.util.Objects.requireNonNull;
 
 import interisland.cluster.state.StateContext;
+import interisland.dtn.link.ClockSteps;
 import interisland.dtn.stream.Transport;
 import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
@@ -41,6 +42,13 @@ public final class Sources {
   private final Recovery recovery;
   private final Map<String, Origin> origins;
   private final Map<SwitchCause, LongAdder> changes = new EnumMap<>(SwitchCause.class);
+  private final ClockSteps steps;
+
+  /**
+   * When this gateway started, or last saw its clock step. No hub is blamed for the time before.
+   */
+  private long watchingSince;
+
   private volatile List<Report> report = List.of();
   private volatile Set<String> trusted = Set.of();
 
@@ -55,6 +63,8 @@ public final class Sources {
     this.lists = lists;
     this.recovery = recovery;
     this.origins = origins;
+    steps = new ClockSteps(replica.loop(), replica.clock());
+    watchingSince = replica.clock().now();
     Stream.of(SwitchCause.values()).forEach(cause -> changes.put(cause, new LongAdder()));
   }
 
@@ -216,8 +226,10 @@ public final class Sources {
   private boolean isOverdue(String hub, long sentAt, long leastMs) {
     long marginMs = Math.max(leastMs, replica.clock().during(PATIENCE_REAL_MS));
     long now = replica.clock().now();
-    return now - sentAt > marginMs
-        && transport.roundTrip(hub, sentAt).stream()
+    watchingSince = steps.forward(now) > 0 ? now : Math.min(watchingSince, now);
+    long from = Math.max(sentAt, watchingSince);
+    return now - from > marginMs
+        && transport.roundTrip(hub, from).stream()
             .flatMap(back -> transport.roundTrip(hub, back).stream())
             .anyMatch(back -> now - back > marginMs);
   }
