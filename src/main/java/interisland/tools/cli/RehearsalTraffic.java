@@ -42,7 +42,7 @@ final class RehearsalTraffic {
   }
 
   void run() throws IOException, InterruptedException {
-    List<Callable<Void>> clients = List.of(this::update, this::lookUp, this::lookUp);
+    List<Callable<Void>> clients = List.of(this::update, this::lookUp, this::lookUp, this::runErrands);
     try (var threads = Executors.newCachedThreadPool()) {
       for (Future<Void> client : threads.invokeAll(clients)) {
         client.get();
@@ -50,6 +50,16 @@ final class RehearsalTraffic {
     } catch (ExecutionException e) {
       throw new IOException("the rehearsal failed: " + e.getCause(), e);
     }
+  }
+
+  private Void runErrands() {
+    try {
+      new RehearsalErrands(lab).run();
+    } catch (IOException e) {
+      // A slow machine may refuse some, which is no reason to go without the cache.
+      System.err.println("the rehearsal left out some requests: " + e);
+    }
+    return null;
   }
 
   private boolean goesOn() {
