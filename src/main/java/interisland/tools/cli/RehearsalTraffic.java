@@ -42,7 +42,8 @@ final class RehearsalTraffic {
   }
 
   void run() throws IOException, InterruptedException {
-    List<Callable<Void>> clients = List.of(this::update, this::lookUp, this::lookUp, this::runErrands);
+    List<Callable<Void>> clients =
+        List.of(this::update, this::lookUp, this::lookUp, this::runErrands);
     try (var threads = Executors.newCachedThreadPool()) {
       for (Future<Void> client : threads.invokeAll(clients)) {
         client.get();
