@@ -107,6 +107,15 @@ record NameTable(
     }
   }
 
+  /** Keeps the shards' memory while the step reads it. */
+  void keepFor(Runnable step) {
+    try {
+      step.run();
+    } finally {
+      Reference.reachabilityFence(layout);
+    }
+  }
+
   /** Makes something of a shard's image, which must not be kept. */
   <T> T fromImage(Shard shard, Function<ShardImage, T> maker) {
     try {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
- * What one version of a signed zone has beside its table: its NSEC or NSEC3 records in order, and
- * its signatures by expiry. It follows from the records alone, and is never stored. It never
- * changes, and any thread may read it.
+ * What one version of a signed zone has beside its table: its NSEC or NSEC3 records in order. It
+ * follows from the records alone, and is never stored. It never changes, and any thread may read
+ * it.
  */
 public final class Signing {
   private static final AtomicLong VERSIONS = new AtomicLong();
@@ -26,9 +26,6 @@ public final class Signing {
 
   /** How a zone's NSEC3 chain hashes names, with SHA-1. */
   public record Hashing(int iterations, byte[] salt) {}
-
-  /** The time at which a signature of a name expires. */
-  public record Expiry(Name owner, long atMs) {}
 
   private final Name apex;
   private final List<Rr> soaSignatures;
@@ -84,20 +81,22 @@ public final class Signing {
 
   private static SortedKeys index(NameTable table) {
     List<byte[]> keys = new ArrayList<>();
-    table.forEach(_ -> true, entry -> keys.addAll(SigningKeys.of(entry)));
+    table.forEach(
+        _ -> true,
+        entry -> SigningKeys.chains(entry).forEach(each -> keys.add(SigningKeys.of(each, entry))));
     return SortedKeys.of(keys);
   }
 
   /** This index after one name's entry has been replaced. */
   Signing changed(Node before, Node after) {
-    List<byte[]> old = SigningKeys.of(before);
-    List<byte[]> keys = SigningKeys.of(after);
+    List<byte[]> old = SigningKeys.chains(before);
+    List<byte[]> chains = SigningKeys.chains(after);
     SortedKeys next = index;
-    for (byte[] key : old) {
-      next = SigningKeys.contains(keys, key) ? next : next.without(key);
+    for (byte[] each : old) {
+      next = SigningKeys.contains(chains, each) ? next : next.without(SigningKeys.of(each, before));
     }
-    for (byte[] key : keys) {
-      next = SigningKeys.contains(old, key) ? next : next.with(key);
+    for (byte[] each : chains) {
+      next = SigningKeys.contains(old, each) ? next : next.with(SigningKeys.of(each, after));
     }
     return new Signing(apex, soaSignatures, hashing, chain, next);
   }
@@ -138,16 +137,5 @@ public final class Signing {
 
   SortedKeys keys() {
     return index;
-  }
-
-  /** The first of all the zone's signatures to expire, unless none is long enough to say. */
-  public @Nullable Expiry firstExpiry() {
-    byte[] key = index.first();
-    if (key == null || key[0] != SigningKeys.EXPIRY) {
-      return null;
-    }
-    byte[] owner = new byte[Name.MAX_BYTES];
-    var _ = SigningKeys.getName(key, SigningKeys.EXPIRY_PREFIX_BYTES, key.length, apex, owner);
-    return new Expiry(Name.fromWire(owner), 1000 * Integer.toUnsignedLong(Wire.u32(key, 1)));
   }
 }

@@ -1,65 +1,49 @@
 package interisland.zone;
 
 import interisland.dns.Name;
-import interisland.dns.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.xbill.DNS.Type;
 
 /**
- * The keys in a signed zone's ordered index. Each is a prefix that says what it is for, and then a
- * name less the apex, written so that the order of the bytes is the canonical order of the names
- * (RFC 4034, 6.1): the last label first, each ending in 0, with 0 and 1 written as 1 1 and 1 2.
+ * The keys in a signed zone's ordered index. Each is a prefix that names a chain, and then a name
+ * less the apex, written so that the order of the bytes is the canonical order of the names (RFC
+ * 4034, 6.1): the last label first, each ending in 0, with 0 and 1 written as 1 1 and 1 2.
  */
 final class SigningKeys {
   /** The longest prefix, and a name whose every byte is escaped. */
   static final int MAX_BYTES = 4 + 255 + 2 * Name.MAX_BYTES;
-
-  /** This prefix is followed by the time at which the name's first signature expires. */
-  static final byte EXPIRY = 0;
-
-  static final int EXPIRY_PREFIX_BYTES = 1 + Integer.BYTES;
 
   static final byte[] NSEC_CHAIN = {1};
 
   private static final byte NSEC3_CHAIN = 2;
   private static final byte ESCAPE = 1;
   private static final int SHA_1 = 1;
-  private static final int EXPIRATION_AT = 8;
   private static final int SALT_AT = 5;
 
   private SigningKeys() {}
 
-  /** The keys that an entry has in the index, all different. */
-  static List<byte[]> of(Node entry) {
-    List<byte[]> prefixes = new ArrayList<>(2);
+  /** The prefixes of the chains that an entry is in, all different. */
+  static List<byte[]> chains(Node entry) {
+    List<byte[]> prefixes = new ArrayList<>(1);
     byte[] bytes = entry.bytes();
-    long expiry = Long.MAX_VALUE;
     for (int at = entry.recordsFrom(); at < entry.recordsTo(); at = Records.next(bytes, at)) {
       int type = Records.type(bytes, at);
       int data = at + Records.HEADER_BYTES;
-      int end = Records.next(bytes, at);
-      if (type == Type.RRSIG && end - data >= EXPIRATION_AT + Integer.BYTES) {
-        expiry = Math.min(expiry, Integer.toUnsignedLong(Wire.u32(bytes, data + EXPIRATION_AT)));
-      } else if (type == Type.NSEC) {
+      if (type == Type.NSEC) {
         addOnce(prefixes, NSEC_CHAIN);
-      } else if (type == Type.NSEC3 && namesChain(bytes, data, end)) {
+      } else if (type == Type.NSEC3 && namesChain(bytes, data, Records.next(bytes, at))) {
         addOnce(prefixes, nsec3Chain(bytes, data));
       }
     }
-    if (expiry != Long.MAX_VALUE) {
-      byte[] prefix = new byte[EXPIRY_PREFIX_BYTES];
-      prefix[0] = EXPIRY;
-      Wire.putU32(prefix, 1, (int) expiry);
-      prefixes.add(prefix);
-    }
-    prefixes.replaceAll(
-        prefix -> {
-          byte[] key = Arrays.copyOf(prefix, prefix.length + 2 * entry.keyLength());
-          return Arrays.copyOf(key, putName(bytes, 1, 1 + entry.keyLength(), key, prefix.length));
-        });
     return prefixes;
+  }
+
+  /** An entry's key in a chain. */
+  static byte[] of(byte[] chain, Node entry) {
+    byte[] key = Arrays.copyOf(chain, chain.length + 2 * entry.keyLength());
+    return Arrays.copyOf(key, putName(entry.bytes(), 1, 1 + entry.keyLength(), key, chain.length));
   }
 
   /** Whether the data of an NSEC3 or NSEC3PARAM has the one defined hash, and a whole salt. */
@@ -115,7 +99,12 @@ final class SigningKeys {
   }
 
   static boolean contains(List<byte[]> keys, byte[] key) {
-    return keys.stream().anyMatch(other -> Arrays.equals(other, key));
+    for (byte[] other : keys) {
+      if (Arrays.equals(other, key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void addOnce(List<byte[]> keys, byte[] key) {

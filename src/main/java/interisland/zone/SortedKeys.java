@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of byte strings in unsigned order: a page of a B+ tree, which shares all but a
@@ -127,10 +126,6 @@ final class SortedKeys {
       System.arraycopy(leaf.bytes, leaf.starts[low - 1], key, 0, found);
       return found;
     }
-  }
-
-  byte @Nullable [] first() {
-    return size() == 0 ? null : key(0);
   }
 
   /** The pages that take this one's place. */

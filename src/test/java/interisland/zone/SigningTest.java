@@ -8,9 +8,14 @@ import interisland.dns.Rr;
 import interisland.zone.file.RecordText;
 import interisland.zone.file.ZoneFiles;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,12 +91,46 @@ class SigningTest {
   void theFirstExpiryMovesAsSignaturesAreReplaced() {
     Name www = Name.of("www.earth.");
     atApex(List.of(SIGNED));
+    FirstExpiries expiries = new FirstExpiries();
     for (int expiry : new int[] {500, 700, 9001}) {
       String text = "www.earth. 60 RRSIG A 13 2 60 %d 1 1 earth. AQNR".formatted(expiry);
       tables.put(APEX, www, List.of(RecordText.parse(text)));
-      assertThat(zone(tables).signing().firstExpiry())
+      assertThat(expiries.of(List.of(zone(tables))).get(APEX))
           .isEqualTo(
-              new Signing.Expiry(expiry < 9000 ? www : APEX, 1000L * Math.min(expiry, 9000)));
+              new FirstExpiries.Expiry(expiry < 9000 ? www : APEX, 1000L * Math.min(expiry, 9000)));
+    }
+  }
+
+  @Test
+  void theFirstExpiryIsRightInEveryVersionOfAZoneOfManyShards() {
+    atApex(List.of(SIGNED));
+    FirstExpiries expiries = new FirstExpiries();
+    Random dice = new Random(1);
+    NavigableMap<Name, Integer> times = new TreeMap<>(Map.of(APEX, 9000));
+    Map<Zone, FirstExpiries.Expiry> versions = new LinkedHashMap<>();
+    for (int round = 0; round < 60; round++) {
+      Name earliest = Collections.min(times.entrySet(), Map.Entry.comparingByValue()).getKey();
+      for (int left = round % 10 == 0 ? 2000 : dice.nextInt(3); left > 0; left--) {
+        Name name = left == 1 ? earliest : Name.of("h" + dice.nextInt(5000) + ".earth.");
+        int time = 100 + dice.nextInt(8000);
+        if (time % 5 == 0 && !name.equals(APEX)) {
+          tables.put(APEX, name, List.of());
+          times.remove(name);
+        } else if (!name.equals(APEX)) {
+          String text = "%s 60 RRSIG A 13 2 60 %d 1 1 earth. %s";
+          String signature = "AQNR".repeat(100);
+          tables.put(APEX, name, List.of(RecordText.parse(text.formatted(name, time, signature))));
+          times.put(name, time);
+        }
+      }
+      var first = Collections.min(times.entrySet(), Map.Entry.comparingByValue());
+      var expected = new FirstExpiries.Expiry(first.getKey(), 1000L * first.getValue());
+      versions.put(zone(tables), expected);
+      assertThat(expiries.of(List.of(zone(tables)))).isEqualTo(Map.of(APEX, expected));
+    }
+    assertThat(((TableZone) zone(tables)).table().layout().shards()).hasSizeGreaterThan(4);
+    for (Zone earlier : List.copyOf(versions.keySet()).reversed()) {
+      assertThat(expiries.of(List.of(earlier)).get(APEX)).isEqualTo(versions.get(earlier));
     }
   }
 

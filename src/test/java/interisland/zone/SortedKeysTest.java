@@ -10,6 +10,8 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class SortedKeysTest {
+  private final byte[] found = new byte[3];
+  private final SortedKeys.Search search = new SortedKeys.Search(found);
   private final Random random = new Random(1);
 
   @Test
@@ -34,7 +36,8 @@ class SortedKeysTest {
       assertEqual(earlier, earlierModel);
       assertEqual(SortedKeys.of(new ArrayList<>(model.reversed())), model);
     }
-    assertThat(keys.first()).isNull();
+    assertThat(model).isEmpty();
+    assertThat(floor(keys, new byte[] {-1, -1, -1})).isNull();
   }
 
   private static byte[] anyOf(NavigableSet<byte[]> model, byte[] near) {
@@ -42,16 +45,18 @@ class SortedKeysTest {
   }
 
   private void assertEqual(SortedKeys keys, NavigableSet<byte[]> model) {
-    assertThat(keys.first()).isEqualTo(model.isEmpty() ? null : model.first());
-    byte[] found = new byte[3];
-    SortedKeys.Search search = new SortedKeys.Search(found);
+    model.forEach(key -> assertThat(floor(keys, key)).isEqualTo(key));
     for (int i = 0; i < 2000; i++) {
       byte[] key = key();
-      System.arraycopy(key, 0, found, 0, key.length);
-      search.start(keys, key.length);
-      int length = search.finish();
-      assertThat(length == 0 ? null : Arrays.copyOf(found, length)).isEqualTo(model.floor(key));
+      assertThat(floor(keys, key)).isEqualTo(model.floor(key));
     }
+  }
+
+  private byte[] floor(SortedKeys keys, byte[] key) {
+    System.arraycopy(key, 0, found, 0, key.length);
+    search.start(keys, key.length);
+    int length = search.finish();
+    return length == 0 ? null : Arrays.copyOf(found, length);
   }
 
   private byte[] key() {

@@ -38,7 +38,7 @@ class WholeZoneReadingTest {
     Zone installed = install(renewed.built());
     assertThat(Serials.of(installed.soa())).isEqualTo(9);
     assertThat(installed.size()).isEqualTo(SIGNED.size());
-    assertThat(installed.signing().firstExpiry()).isEqualTo(SIGNED.signing().firstExpiry());
+    assertThat(firstExpiry(installed)).isEqualTo(firstExpiry(SIGNED));
     assertThat(renewed.digest())
         .isEqualTo(Ledger.Copy.of(installed).digest())
         .isNotEqualTo(Ledger.Copy.of(SIGNED).digest());
@@ -79,7 +79,7 @@ class WholeZoneReadingTest {
     Zone copy = builder.finishForReading();
     assertThat(copy.signing()).isNull();
     assertThat(copy.size()).isEqualTo(SIGNED.size());
-    assertThat(install(copy).signing().firstExpiry()).isEqualTo(SIGNED.signing().firstExpiry());
+    assertThat(firstExpiry(install(copy))).isEqualTo(firstExpiry(SIGNED));
   }
 
   @Test
@@ -121,6 +121,11 @@ class WholeZoneReadingTest {
       assertThat(decoded.stream().filter(rr -> rr.type() != Type.SOA).sorted().toList())
           .isEqualTo(expected);
     }
+  }
+
+  private static FirstExpiries.Expiry firstExpiry(Zone zone) {
+    assertThat(zone.signing()).isNotNull();
+    return new FirstExpiries().of(List.of(zone)).get(APEX);
   }
 
   private Zone install(Zone zone) {

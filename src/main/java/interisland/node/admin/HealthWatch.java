@@ -17,7 +17,9 @@ import interisland.node.gateway.Gateway;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.Pulse;
 import interisland.serve.http.Call;
+import interisland.zone.FirstExpiries;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +65,10 @@ public final class HealthWatch {
 
   // The polling thread owns these.
   private final Absences absences = new Absences();
+  private final FirstExpiries firstExpiries = new FirstExpiries();
+  private List<SignatureExpiry.Signed> lastSigned = List.of();
+  private CompletableFuture<List<SignatureExpiry.Signed>> readingSigned =
+      CompletableFuture.completedFuture(lastSigned);
   private long judgedLinksMs = startedMs;
   private @Nullable PeerCredentials judgedCredentials;
   private long judgedCredentialsMs;
@@ -273,9 +280,25 @@ public final class HealthWatch {
         parts.state().clock().now());
   }
 
+  /** The first reading of a huge zone takes seconds, and the last result stands meanwhile. */
+  private List<SignatureExpiry.Signed> ownSigned(Island parts) {
+    Zones zones = gateway.fence().latest().zones();
+    if (lastSigned.isEmpty() && zones.all().stream().allMatch(zone -> zone.signing() == null)) {
+      return List.of();
+    } else if (readingSigned.isDone()) {
+      lastSigned = readingSigned.join();
+      readingSigned =
+          CompletableFuture.supplyAsync(
+              () -> SignatureExpiry.own(island, zones, firstExpiries), parts.state().background());
+    }
+    return readingSigned
+        .copy()
+        .completeOnTimeout(lastSigned, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
   private List<Alarm> judgeSignatures(Island parts, Reach reach) {
-    List<SignatureExpiry.Signed> signed =
-        SignatureExpiry.own(island, gateway.fence().latest().zones());
+    List<SignatureExpiry.Signed> signed = ownSigned(parts);
     if (signed.isEmpty()) {
       return List.of();
     }

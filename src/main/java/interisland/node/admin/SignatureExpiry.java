@@ -4,7 +4,8 @@ import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms.Alarm;
 import interisland.dns.Name;
 import interisland.federation.plan.Routes;
-import interisland.zone.Signing;
+import interisland.zone.FirstExpiries;
+import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,22 +26,17 @@ final class SignatureExpiry {
   private static final long LATEST_MS = Duration.ofHours(1).toMillis();
 
   /** An own signed zone, and the first of its signatures to expire. */
-  record Signed(Name apex, Signing.Expiry expiry) {}
+  record Signed(Name apex, FirstExpiries.Expiry expiry) {}
 
   private record Arrival(String island, long atMs) {}
 
   private SignatureExpiry() {}
 
-  static List<Signed> own(String self, Zones zones) {
-    return zones.all().stream()
-        .<Signed>mapMulti(
-            (zone, found) -> {
-              Signing signing = zone.signing();
-              Signing.Expiry first = signing == null ? null : signing.firstExpiry();
-              if (first != null && zone.info().origin().equals(self)) {
-                found.accept(new Signed(zone.apex(), first));
-              }
-            })
+  static List<Signed> own(String self, Zones zones, FirstExpiries expiries) {
+    List<Zone> own =
+        zones.all().stream().filter(zone -> zone.info().origin().equals(self)).toList();
+    return expiries.of(own).entrySet().stream()
+        .map(first -> new Signed(first.getKey(), first.getValue()))
         .toList();
   }
 

@@ -6,7 +6,7 @@ import interisland.base.health.Alarms.Alarm;
 import interisland.dns.Name;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
-import interisland.zone.Signing;
+import interisland.zone.FirstExpiries;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +47,8 @@ class SignatureExpiryTest {
   }
 
   private List<Alarm> alarms(double today, double expiry, boolean hidden) {
-    Signing.Expiry first = new Signing.Expiry(Name.of("www.earth."), (long) (expiry * DAY));
+    FirstExpiries.Expiry first =
+        new FirstExpiries.Expiry(Name.of("www.earth."), (long) (expiry * DAY));
     return SignatureExpiry.alarms(
         List.of(new SignatureExpiry.Signed(Name.of("earth."), first)),
         _ -> hidden,
