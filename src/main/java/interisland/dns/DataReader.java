@@ -111,8 +111,31 @@ final class DataReader {
 
   /** The rest of the data, of which there must be some. */
   byte[] lastField() {
+    int from = at;
+    passLastField();
+    return Arrays.copyOfRange(bytes, from, at);
+  }
+
+  void passLastField() {
     require(more(), "its last field is empty");
-    return rest();
+    at = end;
+  }
+
+  /** As {@link #name}, but it copies none that has neither a pointer nor a capital. */
+  void passName(ToIntFunction<byte[]> kept) {
+    int limit = Math.min(end, at + Name.MAX_BYTES);
+    for (int next = at, label = at; next < limit; next++) {
+      int value = bytes[next] & 0xff;
+      if (next == label ? value > Name.MAX_LABEL_BYTES : value >= 'A' && value <= 'Z') {
+        break;
+      } else if (next == label && value == 0) {
+        at = next + 1;
+        return;
+      } else if (next == label) {
+        label += value + 1;
+      }
+    }
+    var _ = name(kept);
   }
 
   /** A name without pointers. The function says how many of its first bytes keep their case. */

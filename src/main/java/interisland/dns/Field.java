@@ -75,14 +75,14 @@ record Field(
       new Field(
           (in, out) -> out.raw(in.nextName().toWireCanonical()),
           in -> Name.adopt(in.name(_ -> 0)).toString(),
-          in -> in.name(_ -> 0));
+          in -> in.passName(_ -> 0));
 
   /** A name in any other type, where a signature covers its case. */
   static final Field CASED_NAME =
       new Field(
           (in, out) -> out.raw(in.nextName().toWire()),
           in -> name(in.name(wire -> wire.length)),
-          in -> in.name(wire -> wire.length));
+          in -> in.passName(wire -> wire.length));
 
   /** A PTR's target. People read a DNS-SD instance's label (RFC 6763), so that keeps its case. */
   static final Field POINTER =
@@ -102,12 +102,12 @@ record Field(
       new Field(
           (in, out) -> out.raw(Words.hex(in.joined())),
           in -> DIGITS.formatHex(in.lastField()),
-          DataReader::lastField);
+          DataReader::passLastField);
   static final Field BASE_64 =
       new Field(
           (in, out) -> out.raw(base64(in.joined())),
           in -> base64(in.lastField()),
-          DataReader::lastField);
+          DataReader::passLastField);
   static final Field SALT =
       new Field(
           (in, out) -> counted(Words.hex(orNothing(in.next())), out),

@@ -75,6 +75,9 @@ public record NameRoom(long bytes) {
    */
   public void requireToPropose(@Nullable Zone recent, List<Rr> deletes, List<Rr> adds) {
     NameRoom room = atMost(OWN);
+    if (room.equals(ANY)) {
+      return;
+    }
     Map<Name, Long> spelt = new HashMap<>();
     for (List<Rr> records : List.of(deletes, adds)) {
       records.forEach(record -> spelt.merge(record.owner(), weight(record), Long::sum));

@@ -65,6 +65,7 @@ final class TransferReader {
   private final Executor background;
   private final List<Delta> deltas = new ArrayList<>();
   private final Strays strays = new Strays();
+  private Name lastOwner = Name.ROOT;
   private @Nullable Rr opening;
   private @Nullable IncomingZone builder;
 
@@ -138,9 +139,11 @@ final class TransferReader {
         break;
       }
       Rr read = Rr.of(record);
-      if (opening == null || read.owner().isWithin(apex)) {
+      // A name's records share one copy of it while they wait on the heap.
+      lastOwner = read.owner().equals(lastOwner) ? lastOwner : read.owner();
+      if (opening == null || lastOwner.isWithin(apex)) {
         // A TTL with its top bit set counts as zero (RFC 2181, 8).
-        read(read.ttl() < 0 ? new Rr(read.owner(), read.type(), 0, read.data()) : read);
+        read(new Rr(lastOwner, read.type(), Math.max(0, read.ttl()), read.data()));
       } else {
         strays.add("the transfer", read, apex);
       }

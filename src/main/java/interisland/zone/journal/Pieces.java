@@ -9,8 +9,10 @@ import interisland.zone.ZoneRules;
 import interisland.zone.delta.Edit;
 import interisland.zone.delta.ScriptReader;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Where a large transaction is cut, and how large it may be. */
@@ -26,8 +28,6 @@ public final class Pieces {
   /** All of a transaction's edits to some names. */
   public record Part(List<Rr> deletes, List<Rr> adds) {}
 
-  private record Item(Rr record, boolean add) {}
-
   private Pieces() {}
 
   /**
@@ -38,35 +38,37 @@ public final class Pieces {
    *     and ordered to compress well
    */
   public static List<Part> cut(List<Rr> deletes, List<Rr> adds, @Nullable Zone recent) {
-    List<Item> items =
-        Edit.sorted(
-            Stream.concat(
-                    deletes.stream().map(record -> new Item(record, false)),
-                    adds.stream().map(record -> new Item(record, true)))
-                .toList(),
-            item -> item.record().owner(),
-            item -> recent != null && recent.exists(item.record().owner()));
     List<Part> parts = new ArrayList<>();
     long partBytes = BYTES;
-    long ownerBytes = 0;
-    Name owner = null;
-    for (Item item : items) {
-      Rr record = item.record();
-      if (!record.owner().equals(owner)) {
-        owner = record.owner();
-        ownerBytes = 0;
-        if (partBytes >= BYTES) {
-          parts.add(new Part(new ArrayList<>(), new ArrayList<>()));
-          partBytes = 0;
-        }
-        partBytes += Weigher.ofName(recent, owner);
+    for (Map.Entry<Name, Part> edits :
+        Edit.sorted(
+            byOwner(deletes, adds).entrySet(),
+            Map.Entry::getKey,
+            each -> recent != null && recent.exists(each.getKey()))) {
+      if (partBytes >= BYTES) {
+        parts.add(new Part(new ArrayList<>(), new ArrayList<>()));
+        partBytes = 0;
       }
-      ownerBytes += bytes(record);
-      partBytes += bytes(record) + (item.add() ? Weigher.ofTarget(recent, record) : 0);
-      checkOwner(record.owner(), ownerBytes);
-      (item.add() ? parts.getLast().adds() : parts.getLast().deletes()).add(record);
+      Part own = edits.getValue();
+      long ownerBytes = bytes(own.deletes(), own.adds());
+      checkOwner(edits.getKey(), ownerBytes);
+      partBytes += ownerBytes + Weigher.ofName(recent, edits.getKey());
+      for (Rr record : own.adds()) {
+        partBytes += Weigher.ofTarget(recent, record);
+      }
+      parts.getLast().deletes().addAll(own.deletes());
+      parts.getLast().adds().addAll(own.adds());
     }
     return parts;
+  }
+
+  /** Each name's edits, in their order. */
+  public static Map<Name, Part> byOwner(List<Rr> deletes, List<Rr> adds) {
+    Map<Name, Part> all = new LinkedHashMap<>();
+    Function<Name, Part> none = _ -> new Part(new ArrayList<>(0), new ArrayList<>(0));
+    deletes.forEach(record -> all.computeIfAbsent(record.owner(), none).deletes().add(record));
+    adds.forEach(record -> all.computeIfAbsent(record.owner(), none).adds().add(record));
+    return all;
   }
 
   public static long bytes(List<Rr> deletes, List<Rr> adds) {

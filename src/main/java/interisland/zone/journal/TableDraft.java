@@ -18,10 +18,8 @@ import interisland.zone.delta.Edits;
 import interisland.zone.delta.Held;
 import interisland.zone.delta.ScriptReader;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 
 /** A draft whose records go straight into a revision of the zone's table. */
 final class TableDraft implements Draft, Held {
@@ -215,11 +213,7 @@ final class TableDraft implements Draft, Held {
   }
 
   private List<Edit> edits(List<Rr> deletes, List<Rr> adds) {
-    Map<Name, Pieces.Part> byOwner = new LinkedHashMap<>();
-    Function<Name, Pieces.Part> start =
-        _ -> new Pieces.Part(new ArrayList<>(0), new ArrayList<>(0));
-    deletes.forEach(record -> byOwner.computeIfAbsent(record.owner(), start).deletes().add(record));
-    adds.forEach(record -> byOwner.computeIfAbsent(record.owner(), start).adds().add(record));
+    Map<Name, Pieces.Part> byOwner = Pieces.byOwner(deletes, adds);
     List<Edit> edits = new ArrayList<>(byOwner.size());
     byOwner.forEach(
         (owner, its) -> {
