@@ -1,10 +1,12 @@
 package interisland.cluster.state;
 
 import interisland.base.health.Failures;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,12 @@ public final class CommandSeries {
   private final StateContext replica;
   private final IntFunction<@Nullable Command<?>> commands;
   private final CompletableFuture<Integer> result = new CompletableFuture<>();
+
+  /** The commands that are being made, in order. None follows an empty one. */
+  private final Deque<CompletableFuture<Optional<Command<?>>>> making = new ArrayDeque<>();
+
   private int proposed;
   private int applied;
-  private boolean making;
   private boolean ended;
 
   private CommandSeries(StateContext replica, IntFunction<@Nullable Command<?>> commands) {
@@ -57,34 +62,43 @@ public final class CommandSeries {
   }
 
   private void proceed() {
+    while (!ended && !making.isEmpty() && making.getFirst().state() == Future.State.SUCCESS) {
+      Optional<Command<?>> command = making.removeFirst().resultNow();
+      ended = command.isEmpty();
+      if (command.isPresent()) {
+        proposed++;
+        after(replica.propose(command.get()), () -> applied++);
+      }
+    }
     if (ended && applied == proposed) {
       result.complete(applied);
-    } else if (!ended && !making && proposed - applied < MAX_UNAPPLIED) {
-      making = true;
-      int index = proposed;
-      after(
-          CompletableFuture.supplyAsync(
-              () -> Optional.<Command<?>>ofNullable(commands.apply(index)), replica.background()),
-          this::made);
+    }
+    while (!ended && proposed - applied + making.size() < MAX_UNAPPLIED) {
+      makeNext();
     }
   }
 
-  private void made(Optional<Command<?>> command) {
-    making = false;
-    ended = command.isEmpty();
-    if (command.isPresent()) {
-      proposed++;
-      after(replica.propose(command.get()), _ -> applied++);
-    }
+  /** Each begins as the last ends, without waiting for a turn on the state loop. */
+  private void makeNext() {
+    int index = proposed + making.size();
+    CompletableFuture<Boolean> follows =
+        making.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : making.getLast().thenApply(Optional::isPresent);
+    making.add(
+        follows.thenApplyAsync(
+            more -> Optional.ofNullable(more && !result.isDone() ? commands.apply(index) : null),
+            replica.background()));
+    after(making.getLast(), () -> {});
   }
 
-  private <T> void after(CompletableFuture<T> first, Consumer<T> step) {
+  private void after(CompletableFuture<?> first, Runnable step) {
     first.whenCompleteAsync(
-        (value, failure) -> {
+        (_, failure) -> {
           if (failure != null) {
             result.completeExceptionally(Failures.cause(failure));
           } else if (!result.isDone()) {
-            step.accept(value);
+            step.run();
             proceed();
           }
         },

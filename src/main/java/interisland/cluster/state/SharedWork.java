@@ -42,6 +42,13 @@ public final class SharedWork<T> {
     return done.handle((_, _) -> true);
   }
 
+  /** Gives tasks to an executor once this work has ended. */
+  public Executor after(Executor executor) {
+    return task -> {
+      var _ = ended().thenRunAsync(task, executor);
+    };
+  }
+
   void run() {
     Supplier<T> work = unbegun.getAndSet(null);
     if (work != null) {

@@ -34,7 +34,8 @@ final class OwnParts implements Iterator<byte[]> {
   OwnParts(Zone zone, Executor background) {
     parts = CopyCodec.encodeQuickly(zone);
     indexing = SharedWork.begin(background, () -> ZoneBuilder.forServing(zone));
-    digesting = SharedWork.begin(background, () -> Ledger.Copy.of(zone));
+    // One after the other, so that a thread is left to make the parts.
+    digesting = SharedWork.begin(indexing.after(background), () -> Ledger.Copy.of(zone));
   }
 
   @Override
