@@ -112,25 +112,32 @@ final class RocksSettings {
    */
   static Options durable(boolean marked) {
     // Each write-ahead file says where the one before it ended, so that a gap between them shows.
-    Properties linked = new Properties();
-    linked.setProperty("track_and_verify_wals", "true");
-    try (DBOptions database = DBOptions.getDBOptionsFromProps(linked);
+    return common(optionsWith("track_and_verify_wals", "true"), tables())
+        .setWalRecoveryMode(
+            marked
+                ? WALRecoveryMode.PointInTimeRecovery
+                : WALRecoveryMode.TolerateCorruptedTailRecords)
+        .setWriteBufferSize(4 * BUFFER_UNIT)
+        // Every table spans all keys, so each compaction writes all the live entries again.
+        .setLevel0FileNumCompactionTrigger(16)
+        .setCompressionType(CompressionType.NO_COMPRESSION);
+  }
+
+  /** For a setting that RocksDB's Java classes lack. */
+  private static Options optionsWith(String name, String value) {
+    Properties setting = new Properties();
+    setting.setProperty(name, value);
+    try (DBOptions database = DBOptions.getDBOptionsFromProps(setting);
         ColumnFamilyOptions family = new ColumnFamilyOptions()) {
-      return common(new Options(database, family), tables())
-          .setWalRecoveryMode(
-              marked
-                  ? WALRecoveryMode.PointInTimeRecovery
-                  : WALRecoveryMode.TolerateCorruptedTailRecords)
-          .setWriteBufferSize(4 * BUFFER_UNIT)
-          // Every table spans all keys, so each compaction writes all the live entries again.
-          .setLevel0FileNumCompactionTrigger(16)
-          .setCompressionType(CompressionType.NO_COMPRESSION);
+      return new Options(database, family);
     }
   }
 
   /** For replicated state: random keys, many of them looked up and not found. */
   static Options scratch() {
-    return common(new Options(), tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
+    // Neighbouring rows are much alike, and each checkpoint copies the write-ahead files.
+    Options compressed = optionsWith("wal_compression", "kZSTD");
+    return common(compressed, tables().setFilterPolicy(Shared.FILTER).setPartitionFilters(true))
         // A scratch store is opened only as a saved copy, which has no torn end to forgive.
         .setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency)
         .setWriteBufferSize(8 * BUFFER_UNIT)

@@ -114,11 +114,17 @@ public final class DataFolder {
     return Folders.list(checkpoints).isEmpty() && Folders.list(log).isEmpty();
   }
 
-  /** The size of the stores' write-ahead logs, which a start writes again. */
+  /**
+   * The size of the stores' write-ahead files, which a start writes again. A checkpoint's count
+   * twice, as they are packed more tightly than the table that is made of them.
+   */
   public long recentBytes() {
-    return Stream.concat(
-            Stream.of(log, logTwin.folder()),
-            checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)))
+    return writeAheadBytes(Stream.of(log, logTwin.folder()))
+        + 2 * writeAheadBytes(checkpoints().stream().map(each -> each.resolve(Checkpoint.STORE)));
+  }
+
+  private static long writeAheadBytes(Stream<Path> stores) {
+    return stores
         .flatMap(store -> Folders.list(store).stream())
         .filter(file -> file.toString().endsWith(".log"))
         .mapToLong(file -> file.toFile().length())

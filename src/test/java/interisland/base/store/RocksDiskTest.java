@@ -1,5 +1,6 @@
 package interisland.base.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
@@ -192,14 +194,33 @@ class RocksDiskTest {
     Path working = folder.resolve("working");
     try (Store store = disk.openCopy(null, working)) {
       for (int row = 0; row < 100; row++) {
-        // With its headers, each write takes a 32nd of a block.
-        store.put(new byte[] {1, (byte) row}, new byte[999]);
+        // With its headers, and the file's own, each write takes a 32nd of a block.
+        byte[] value = new byte[row == 0 ? 985 - 11 : 985];
+        new Random(row).nextBytes(value);
+        store.put(new byte[] {1, (byte) row}, value);
         store.sync();
       }
       assertThat(fileOf(working, ".log")).hasSize(100 << 10);
       disk.overwrite(fileOf(working, ".log"), 40 << 10, new byte[512]);
       assertThatThrownBy(() -> store.saveTo(folder.resolve("saved")))
           .isInstanceOf(DamagedException.class);
+    }
+  }
+
+  @Test
+  void rowsThatAreMuchAlikeTakeLittleRoomInACopy() {
+    Path saved = folder.resolve("saved");
+    byte[] value =
+        "the streams of one site, which differ little from the next one's".getBytes(UTF_8);
+    try (Store store = disk.openCopy(null, folder.resolve("working"))) {
+      for (int row = 0; row < 10_000; row++) {
+        store.put(new byte[] {1, (byte) (row >> 8), (byte) row}, value);
+      }
+      store.saveTo(saved);
+    }
+    assertThat(fileOf(saved, ".log").toFile().length()).isLessThan(10_000L * value.length / 10);
+    try (Store copy = disk.openCopy(saved, folder.resolve("again"))) {
+      assertThat(copy.get(new byte[] {1, 39, 15})).isEqualTo(value);
     }
   }
 
