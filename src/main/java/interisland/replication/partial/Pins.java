@@ -56,6 +56,19 @@ final class Pins {
     }
   }
 
+  /**
+   * Removes the first few pins at or below a name, and returns whether more are left. They go as
+   * one range, so that the next call need not step over each.
+   */
+  boolean removeSome(Name under, int limit) {
+    Some some = within(under, under, limit);
+    if (!some.names.isEmpty()) {
+      store.deleteRange(key(under), some.next == null ? Store.after(key(under)) : key(some.next));
+      setCount(count - some.names.size());
+    }
+    return some.next != null;
+  }
+
   /** The pins at or below a name, from one of them on. */
   Some within(Name under, Name from, int limit) {
     if (count == 0) {

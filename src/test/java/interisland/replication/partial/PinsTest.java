@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import interisland.base.health.Alarms;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.ask.Wishes;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
@@ -83,6 +84,26 @@ class PinsTest {
     assertThat(mars.partials.pinnedNames()).isZero();
     pass(50);
     assertThat(mars.partials.names()).isZero();
+  }
+
+  @Test
+  void aDropOfManyPinsLeavesTheirNeighbours() {
+    for (int i = 0; i < 2500; i++) {
+      pin("h" + i + ".b.luna");
+    }
+    List.of("b.luna", "h.a.luna", "h.c.luna").forEach(this::pin);
+    List<Object> more = new ArrayList<>();
+    for (int step = 0; step < 3; step++) {
+      var drop = new PartialCommand.DropWishes(Name.of("b.luna"));
+      mars.replica.entry(() -> more.add(mars.partials.apply(drop)));
+    }
+    assertThat(more).containsExactly(true, true, false);
+    assertThat(mars.partials.pinnedNames()).isEqualTo(3);
+    assertThat(states().stream().map(row -> row.split(" ", -1)[0]))
+        .containsExactlyInAnyOrder("sos.earth.", "h.a.luna.", "h.c.luna.");
+    Wishes wishes = new Wishes(mars.replica.state.store());
+    assertThat(wishes.within(Name.of("luna"), 10).stream().map(wish -> wish.name().toString()))
+        .containsExactly("h.a.luna.", "h.c.luna.");
   }
 
   @Test
