@@ -85,3 +85,8 @@ One machine started 350 real sites, and they answered their first misses. That r
 `lab generate --islands 320 --speed 30 --dead 0` makes 1,004 processes. At 112 to a machine of eight cores they used all of it, Earth elected a leader every half minute, and the run was stopped.
 At 42 to a machine, with Earth on its own three, every answer and ticket was right. Of 19,140 arrivals, 11 took over 1.2 times the plan's earliest, the worst 41 mission minutes more.
 They were not traced. A delay of that size fits an update that just missed the end of a pass, as [in the simulation](shared-letters.md#the-end-of-a-pass).
+
+## The day again, on 0.7
+
+**The question.** With [cheaper sites](cheap-sites.md), what holds up an update at a headquarters of 2,000 live sites, what does a burst write there, and how late is a miss after the leader's death?
+One machine holds about 700 sites, which then take headquarters' cores. So the fourth run's 23 machines are the fewest that answer it, this time with a profile of each gateway at headquarters.
