@@ -5,7 +5,7 @@ import interisland.dns.Wire;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +33,7 @@ public final class FirstExpiries {
 
   /** By apex. A zone that is unsigned, or has no signature long enough to say, is left out. */
   public Map<Name, Expiry> of(Collection<Zone> zones) {
-    Map<Shard, Reading> next = new IdentityHashMap<>();
+    Map<Shard, Reading> next = new HashMap<>();
     Map<Name, Expiry> found = new LinkedHashMap<>();
     for (Zone zone : zones) {
       if (zone.signing() != null) {
