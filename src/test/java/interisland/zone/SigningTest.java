@@ -117,9 +117,8 @@ class SigningTest {
           tables.put(APEX, name, List.of());
           times.remove(name);
         } else if (!name.equals(APEX)) {
-          String text = "%s 60 RRSIG A 13 2 60 %d 1 1 earth. %s";
-          String signature = "AQNR".repeat(100);
-          tables.put(APEX, name, List.of(RecordText.parse(text.formatted(name, time, signature))));
+          String text = "%s 60 RRSIG A 13 2 60 %d 1 1 earth. ".formatted(name, time);
+          tables.put(APEX, name, List.of(RecordText.parse(text + "AQNR".repeat(100))));
           times.put(name, time);
         }
       }
