@@ -29,8 +29,9 @@ STEPS = {
     "copying": "copying the checkpoint",
     "copied": "installed the checkpoint",
     "counts": "counts in the read fence",
-    "loaded": "opened the checkpoint",
+    "opened": "opened the checkpoint",
     "own effects": "by its own effects",
+    "loaded": "loaded the state",
     "peer's effects": "by the leader's effects",
 }
 

@@ -41,7 +41,8 @@ final class BaseAndDelta {
             for (byte[] entries = frames.nextBytes();
                 entries.length > 0;
                 entries = frames.nextBytes()) {
-              new EntryRedoer().redo(entries, new ByteReader(entries), writer);
+              new EntryRedoer()
+                  .redo(entries, new ByteReader(entries), List.of(writer), Runnable::run);
             }
             return writer;
           });

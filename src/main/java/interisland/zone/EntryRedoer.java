@@ -2,6 +2,8 @@ package interisland.zone;
 
 import interisland.base.codec.ByteReader;
 import interisland.dns.Name;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Writes {@link WrittenEntries} into a table. A node does this in its first seconds, so each loop
@@ -11,6 +13,8 @@ final class EntryRedoer {
   /** The memory of this many names is fetched at once, so that their cache misses overlap. */
   private static final int AHEAD = Prefetcher.WRITER_NAMES;
 
+  private static final int LEAST_SHARED_BYTES = 32 << 10;
+
   private final Prefetcher prefetcher = new Prefetcher();
   private final int[] starts = new int[AHEAD];
   private final int[] sizes = new int[AHEAD];
@@ -18,16 +22,28 @@ final class EntryRedoer {
   private final byte[] name = new byte[Name.MAX_BYTES];
   private final Node node = new Node();
 
-  /** Takes the entries that {@link WrittenEntries#write} put at this place in the bytes. */
-  void redo(byte[] bytes, ByteReader in, TableWriter writer) {
-    redo(bytes, in, in.count(in.remaining()) + in.position(), writer);
+  /**
+   * Takes the entries that {@link WrittenEntries#write} put at this place in the bytes. If they are
+   * many, the helpers take some of the table's {@link TableWriter#parts}.
+   */
+  void redo(byte[] bytes, ByteReader in, List<TableWriter> parts, Executor helpers) {
+    int length = in.count(in.remaining());
+    int from = in.skip(length);
+    if (length < LEAST_SHARED_BYTES) {
+      parts.forEach(part -> redo(bytes, from, from + length, part));
+    } else {
+      SharedTasks.run(
+          parts, part -> new EntryRedoer().redo(bytes, from, from + length, part), helpers);
+    }
   }
 
-  /** Takes the entries from the reader's place up to an end, each after its length. */
-  void redo(byte[] bytes, ByteReader in, int end, TableWriter writer) {
+  /** Takes those of the entries, each after its length, whose hashes the writer covers. */
+  void redo(byte[] bytes, int from, int end, TableWriter writer) {
+    ByteReader in = new ByteReader(bytes);
+    in.skip(from);
     boolean overwrites = writer.mayOverwrite();
     while (in.position() < end) {
-      int count = list(bytes, in, end, writer.latest().apex());
+      int count = list(bytes, in, end, writer.latest());
       prefetcher.fetchNames(writer.latest(), hashes, count);
       write(bytes, count, writer, overwrites);
     }
@@ -35,12 +51,13 @@ final class EntryRedoer {
   }
 
   /** Notes the next few entries, and returns how many. */
-  private int list(byte[] bytes, ByteReader in, int end, Name apex) {
+  private int list(byte[] bytes, ByteReader in, int end, NameTable table) {
     int count = 0;
-    for (; count < AHEAD && in.position() < end; count++) {
+    while (count < AHEAD && in.position() < end) {
       sizes[count] = in.count(in.remaining());
       starts[count] = in.skip(sizes[count]);
-      hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], apex, name));
+      hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], table.apex(), name));
+      count += table.layout().covers(hashes[count]) ? 1 : 0;
     }
     return count;
   }

@@ -1,7 +1,5 @@
 package interisland.zone;
 
-import interisland.base.codec.ByteReader;
-import interisland.base.health.Failures;
 import interisland.dns.Name;
 import interisland.zone.ZoneRanges.Piece;
 import interisland.zone.ZoneRanges.Range;
@@ -9,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 
@@ -18,13 +15,9 @@ final class RangeLoader {
   private RangeLoader() {}
 
   static TableWriter load(Name apex, ZoneRanges saved, Path main, Executor loaders) {
-    Executor threads = saved.heavy() || saved.ranges().size() == 1 ? Runnable::run : loaders;
-    List<CompletableFuture<ShardMap>> loading =
-        saved.ranges().stream()
-            .map(range -> CompletableFuture.supplyAsync(() -> load(apex, range, main), threads))
-            .toList();
-    Failures.await(CompletableFuture.allOf(loading.toArray(CompletableFuture<?>[]::new)));
-    List<ShardMap> parts = loading.stream().map(CompletableFuture::join).toList();
+    Executor threads = saved.heavy() ? Runnable::run : loaders;
+    List<ShardMap> parts =
+        SharedTasks.map(saved.ranges(), range -> load(apex, range, main), threads);
     TableWriter table =
         new TableWriter(
             apex,
@@ -44,10 +37,7 @@ final class RangeLoader {
       }
       EntryRedoer redoer = new EntryRedoer();
       for (Piece piece : range.pieces()) {
-        forEachFrame(
-            piece,
-            main,
-            (bytes, length) -> redoer.redo(bytes, new ByteReader(bytes), length, part));
+        forEachFrame(piece, main, (bytes, length) -> redoer.redo(bytes, 0, length, part));
       }
       return part.latest().layout();
     } catch (IOException e) {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
+import interisland.base.store.Folders;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -110,6 +111,20 @@ record SavedZones(Origins origins, List<Loaded> zones) {
       table.files.forget();
       var _ = table.writeAndRelease(table.shards, out);
     }
+  }
+
+  /** The size of the large zones' bases beside a main file. */
+  static long bytes(Path file) {
+    long bytes = 0;
+    try {
+      for (Path each : Folders.list(file.resolveSibling("."))) {
+        boolean base = ZoneFileKind.of(each.getFileName().toString()) == ZoneFileKind.RANGE;
+        bytes += base ? Files.size(each) : 0;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
   }
 
   static SavedZones read(Path file, Executor loaders) {

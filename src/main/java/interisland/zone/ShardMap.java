@@ -32,6 +32,20 @@ final class ShardMap {
     CLEANER.register(this, () -> distinct(places).forEach(Shard::release));
   }
 
+  /** Takes the shards from the layouts of ranges that cover each hash once. */
+  static ShardMap joined(List<ShardMap> ranges) {
+    List<Shard> all = new ArrayList<>();
+    ranges.forEach(range -> all.addAll(range.shards()));
+    ShardMap whole = new ShardMap(all, 0);
+    ranges.forEach(ShardMap::clear);
+    return whole;
+  }
+
+  /** False only in the layout of a range. */
+  boolean covers(long hash) {
+    return shard(hash) != null;
+  }
+
   int depth() {
     return depth;
   }

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.zone.OffHeap.Place;
 import interisland.zone.ShardImage.Room;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * shard; a full shard is repacked into a new block, and earlier versions keep the old one.
  */
 final class TableWriter {
+  /** Each of the {@link #parts} hashes every name, so more would gain little. */
+  private static final int PARTS = 4;
+
+  /** That of a table of about 10 MB. */
+  private static final int LEAST_SHARED_DEPTH = 6;
+
+  private final List<TableWriter> parts = new ArrayList<>(0);
   private NameTable next;
   private @Nullable NameTable frozen;
   private boolean layoutShared;
@@ -34,10 +42,14 @@ final class TableWriter {
   }
 
   private TableWriter(Name apex, List<Shard> shards, Room room, long version) {
-    this.next = new NameTable(apex, new ShardMap(shards, 0), version, new TableFiles(), null);
-    this.room = room;
+    this(new NameTable(apex, new ShardMap(shards, 0), version, new TableFiles(), null), room);
     churn = shards.stream().filter(Shard::isRoomy).mapToLong(Shard::capacity).sum();
     shards.stream().filter(Shard::isClogged).forEach(this::unclog);
+  }
+
+  private TableWriter(NameTable next, Room room) {
+    this.next = next;
+    this.room = room;
   }
 
   /** For a part of a table that is being loaded. It takes only names of that part. */
@@ -133,6 +145,32 @@ final class TableWriter {
       return fits;
     } finally {
       Reference.reachabilityFence(layout);
+    }
+  }
+
+  /**
+   * The writers among which a large table that was never frozen is shared, each for a range of
+   * hashes. Once they have been asked for, they have all its shards until {@link #join}.
+   */
+  List<TableWriter> parts() {
+    if (parts.isEmpty() && mayOverwrite() && next.layout().depth() >= LEAST_SHARED_DEPTH) {
+      List<Shard> all = next.layout().shards();
+      int count = Math.min(PARTS, all.size());
+      for (int i = 0; i < count; i++) {
+        List<Shard> some = all.subList(all.size() * i / count, all.size() * (i + 1) / count);
+        parts.add(new TableWriter(next.at(next.version(), new ShardMap(some, 0)), room));
+      }
+      next.layout().clear();
+    }
+    return parts.isEmpty() ? List.of(this) : parts;
+  }
+
+  void join() {
+    if (!parts.isEmpty()) {
+      ShardMap whole = ShardMap.joined(parts.stream().map(part -> part.next.layout()).toList());
+      next = next.at(next.version(), whole);
+      churn += parts.stream().mapToLong(TableWriter::churn).sum();
+      parts.clear();
     }
   }
 

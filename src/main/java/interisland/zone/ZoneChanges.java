@@ -4,7 +4,9 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +24,8 @@ final class ZoneChanges {
 
     void remove(Name apex);
 
-    /** Gives the zone its description, and no entries if it is replaced. Returns its table. */
-    TableWriter describe(Description zone, boolean replaced);
+    /** Gives the zone its description, and no entries if it is replaced. Returns its writers. */
+    List<TableWriter> describe(Description zone, boolean replaced);
   }
 
   private static final int REMOVED = 0;
@@ -80,7 +82,7 @@ final class ZoneChanges {
     return out.toBytes();
   }
 
-  static void redo(byte[] encoded, Target target) {
+  static void redo(byte[] encoded, Target target, Executor helpers) {
     ByteReader in = new ByteReader(encoded);
     if (in.u8() == 1) {
       target.setOrigins(Origins.read(in));
@@ -91,7 +93,7 @@ final class ZoneChanges {
       if (kind == REMOVED) {
         target.remove(Name.fromWire(in.sized()));
       } else {
-        entries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED));
+        entries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED), helpers);
       }
     }
   }

@@ -22,7 +22,7 @@ public interface ZoneEditor {
     /** As {@link ZoneEditor#redo}, but the work may go on after the call, and keep the array. */
     void redo(byte[] changes);
 
-    /** Waits for that work, and throws if it has failed. */
+    /** Waits for the load and for that work, and throws if either has failed. */
     void finish();
 
     /** Replaces everything in the editor with these zones. The draft must not be used again. */

@@ -15,8 +15,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -297,6 +299,10 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void redo(byte[] encoded) {
+    redo(encoded, List::of);
+  }
+
+  private void redo(byte[] encoded, Function<TableWriter, List<TableWriter>> parts) {
     requireOwner.run();
     ZoneChanges.redo(
         encoded,
@@ -312,7 +318,7 @@ public final class ZoneTables implements ZoneEditor {
           }
 
           @Override
-          public TableWriter describe(Description next, boolean replaced) {
+          public List<TableWriter> describe(Description next, boolean replaced) {
             if (replaced) {
               add(next, Contents.empty(next.apex(), next.summary().whole(), ShardImage.Room.BUSY));
             }
@@ -321,9 +327,10 @@ public final class ZoneTables implements ZoneEditor {
             zone.info = next.info();
             zone.head = next.head();
             zone.soa = next.soa();
-            return zone.contents.writer();
+            return parts.apply(zone.contents.writer());
           }
-        });
+        },
+        loaders);
     changes = new ZoneChanges();
   }
 
@@ -346,14 +353,15 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public Draft draft(Path file) {
-    SavedZones saved = SavedZones.read(file, loaders);
-    ZoneTables drafted = new ZoneTables();
-    for (SavedZones.Loaded zone : saved.zones()) {
-      drafted.add(zone.description(), zone.contents());
-    }
-    drafted.take(saved.origins());
-    drafted.changed.clear();
-    RedoQueue queue = new RedoQueue(drafted::redo, loaders);
+    ZoneTables drafted = new ZoneTables(largeNames, loaders);
+    CompletableFuture<SavedZones> saved =
+        CompletableFuture.supplyAsync(() -> drafted.read(file), loaders);
+    RedoQueue queue =
+        new RedoQueue(
+            saved,
+            SavedZones.bytes(file),
+            changes -> drafted.redo(changes, TableWriter::parts),
+            loaders);
     return new Draft() {
       @Override
       public void redo(byte[] encoded) {
@@ -368,13 +376,24 @@ public final class ZoneTables implements ZoneEditor {
       @Override
       public void adopt() {
         finish();
-        replaceWith(drafted, saved);
+        replaceWith(drafted, saved.join());
       }
     };
   }
 
+  private SavedZones read(Path file) {
+    SavedZones saved = SavedZones.read(file, loaders);
+    for (SavedZones.Loaded zone : saved.zones()) {
+      add(zone.description(), zone.contents());
+    }
+    take(saved.origins());
+    changed.clear();
+    return saved;
+  }
+
   private void replaceWith(ZoneTables drafted, SavedZones saved) {
     List.copyOf(held.keySet()).forEach(this::remove);
+    drafted.held.values().forEach(zone -> zone.contents.writer().join());
     drafted.held.forEach(this::add);
     claims = drafted.claims;
     caveats = drafted.caveats;

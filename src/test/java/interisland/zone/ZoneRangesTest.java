@@ -12,7 +12,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +122,28 @@ class ZoneRangesTest {
             })
         .isInstanceOf(MalformedException.class);
     assertThat(digest(returning)).isEqualTo(before);
+  }
+
+  @Test
+  void aDraftTakesChangesBeforeItsZonesAreLoaded() throws IOException {
+    Path first = save(null);
+    var _ = tables.takeChanges();
+    Deque<Runnable> unstarted = new ArrayDeque<>();
+    ZoneTables returning = new ZoneTables(ZoneTables.LARGE_NAMES, unstarted::add);
+    ZoneEditor.Draft draft = returning.draft(first.resolve("zones"));
+    for (int edits : List.of(3, 10_000, 1, 10_000)) {
+      edit(edits);
+      draft.redo(tables.takeChanges());
+    }
+
+    while (!unstarted.isEmpty()) {
+      unstarted.remove().run();
+    }
+    draft.adopt();
+
+    assertThat(digest(returning)).isEqualTo(digest(tables));
+    tables = returning;
+    assertLoads(save(first), digest(returning));
   }
 
   /** Saves fail, go uncounted or run beside edits. Revisions are dropped, and the node restarts. */

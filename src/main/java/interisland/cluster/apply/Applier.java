@@ -18,6 +18,7 @@ import interisland.cluster.log.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,6 +79,9 @@ public final class Applier {
   private volatile @Nullable Return returning;
   private boolean awaitingRuling;
 
+  /** These keep the files that a draft may still be reading. */
+  private final List<PinnedCheckpoint> loading = new ArrayList<>();
+
   public Applier(
       DataFolder data,
       Environment environment,
@@ -134,10 +138,13 @@ public final class Applier {
         .state()
         .execute(
             () -> {
-              try (pin) {
+              loading.add(pin);
+              try {
                 if (source.equals(newestLog)) {
                   follow(source, checkpoint);
                 }
+              } finally {
+                unpinIfLoaded();
               }
             });
   }
@@ -286,6 +293,14 @@ public final class Applier {
     state.store().onDamage(this::damaged);
     applied = state.mark().position();
     drafted = 0;
+    unpinIfLoaded();
+  }
+
+  private void unpinIfLoaded() {
+    if (!sound || !state.isDraft()) {
+      loading.forEach(PinnedCheckpoint::close);
+      loading.clear();
+    }
   }
 
   /** Whichever thread meets damage in the store, the node goes back to its checkpoint. */
@@ -295,6 +310,7 @@ public final class Applier {
 
   private void giveUpState(LogStore source, UncheckedIOException cause) {
     sound = false;
+    unpinIfLoaded();
     environment.raft().execute(() -> listener.failed(source, cause));
   }
 
@@ -387,11 +403,15 @@ public final class Applier {
     if (state.isDraft() && !run.isEmpty()) {
       drafted = state.mark().position();
     } else {
-      if (state.isDraft()) {
+      boolean drafting = state.isDraft();
+      if (drafting) {
         redoOwn(source, true);
         proposer.announce();
       }
       show();
+      if (drafting) {
+        LOG.info("loaded the state at {}", applied);
+      }
       failures.applied(applied, new ReplicatedState.Nothing());
     }
   }

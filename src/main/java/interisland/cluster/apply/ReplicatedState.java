@@ -121,10 +121,12 @@ public final class ReplicatedState {
     }
     Path folder = data.newScratch("state");
     try {
+      // The machine may load on other threads while the store opens.
+      ReplicatedMachine.Draft outside = machine.draft(checkpoint.folder());
       Store rows = data.disk().openCopy(checkpoint.store(), folder);
       store.setDraft(rows);
       readMark(checkpoint, rows);
-      draft = new Draft(folder, machine.draft(checkpoint.folder()));
+      draft = new Draft(folder, outside);
     } catch (UncheckedIOException | MalformedException e) {
       store.setDraft(null);
       Folders.delete(folder);

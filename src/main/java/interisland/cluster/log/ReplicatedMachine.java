@@ -21,7 +21,9 @@ public interface ReplicatedMachine {
     /** As {@link ReplicatedMachine#redo}. */
     void redo(byte[] changes);
 
-    /** Ends any redoing that is still under way. It throws before anything is adopted. */
+    /**
+     * Ends any loading or redoing that is still under way. It throws before anything is adopted.
+     */
     default void finish() {}
 
     /** Makes the draft the machine's state. The store already holds the rest. */
