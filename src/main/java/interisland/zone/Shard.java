@@ -196,12 +196,6 @@ final class Shard {
     return capacity - packedEnd > packedEnd / 16;
   }
 
-  private static final int F = Integer.getInteger("f", 30);
-
-  boolean isFilling() {
-    return end - packedEnd > (long) (capacity - packedEnd) * F / 100;
-  }
-
   static int capacityIn(byte[] block) {
     return Wire.u32(block, 16);
   }

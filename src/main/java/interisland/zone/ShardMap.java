@@ -64,13 +64,6 @@ final class ShardMap {
     return distinct(shards);
   }
 
-  /** The shards whose prefixes are this one's but for so many last bits, in order. */
-  List<Shard> around(Shard shard, int bits) {
-    int shift = depth - Math.max(0, shard.depth - bits);
-    int from = shard.prefix << (depth - shard.depth) >> shift << shift;
-    return distinct(shards, from, from + (1 << shift));
-  }
-
   void replace(Shard old, List<Shard> parts) {
     try {
       parts.forEach(this::place);
@@ -116,12 +109,8 @@ final class ShardMap {
   }
 
   private static List<Shard> distinct(Shard[] places) {
-    return distinct(places, 0, places.length);
-  }
-
-  private static List<Shard> distinct(Shard[] places, int from, int to) {
-    List<Shard> shards = new ArrayList<>(to - from);
-    for (int at = from; at < to; ) {
+    List<Shard> shards = new ArrayList<>(places.length);
+    for (int at = 0; at < places.length; ) {
       Shard shard = places[at];
       if (shard != null) {
         shards.add(shard);

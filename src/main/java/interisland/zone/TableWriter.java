@@ -21,9 +21,6 @@ final class TableWriter {
   private static final int LEAST_SHARED_DEPTH = 6;
 
   private final List<TableWriter> parts = new ArrayList<>(0);
-  private static final int GROUP_BITS = Integer.getInteger("g", 5);
-  private static final Place PLACE = Boolean.getBoolean("p") ? Place.PACKED : Place.ANYWHERE;
-
   private NameTable next;
   private @Nullable NameTable frozen;
   private boolean layoutShared;
@@ -228,13 +225,8 @@ final class TableWriter {
 
   /** Gives the entry's slot in the shard that replaces this one. */
   private int makeRoom(Shard full, long hash, Node entry) {
-    for (Shard shard : next.layout().around(full, GROUP_BITS)) {
-      if (shard.equals(full) || (room == Room.BUSY && shard.isFilling())) {
-        churn += shard.capacity();
-        int more = shard.equals(full) ? entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD : 0;
-        renew(shard, room, more, PLACE);
-      }
-    }
+    churn += full.capacity();
+    renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
     return held(hash, entry, Node.outline()).slot;
   }
 
