@@ -83,8 +83,13 @@ final class OffHeap {
     long end() {
       return address + bytes;
     }
+
+    long gapBytes() {
+      return bytes < HUGE_PAGE_BYTES ? bytes : 0;
+    }
   }
 
+  private static long gapBytes;
   private static final TreeMap<Long, Hole> BY_ADDRESS = new TreeMap<>();
   private static final TreeSet<Hole> BY_SIZE =
       new TreeSet<>(Comparator.comparingLong(Hole::bytes).thenComparingLong(Hole::address));
@@ -188,6 +193,11 @@ final class OffHeap {
     }
   }
 
+  /** The free memory that lies between blocks, and so cannot go back to the system. */
+  static synchronized long gapBytes() {
+    return gapBytes;
+  }
+
   /** Large blocks gather at low addresses, so that whole pages above them fall empty. */
   private static @Nullable Hole lowestHole(long bytes) {
     return BY_SIZE.tailSet(new Hole(0, bytes)).stream()
@@ -198,11 +208,13 @@ final class OffHeap {
   private static void add(Hole hole) {
     BY_ADDRESS.put(hole.address(), hole);
     BY_SIZE.add(hole);
+    gapBytes += hole.gapBytes();
   }
 
   private static void remove(Hole hole) {
     BY_ADDRESS.remove(hole.address());
     BY_SIZE.remove(hole);
+    gapBytes -= hole.gapBytes();
   }
 
   private static Hole newRegion(long bytes) {

@@ -21,6 +21,7 @@ final class TableWriter {
   private static final int LEAST_SHARED_DEPTH = 6;
 
   private final List<TableWriter> parts = new ArrayList<>(0);
+  private final Sweep sweep = new Sweep();
   private NameTable next;
   private @Nullable NameTable frozen;
   private boolean layoutShared;
@@ -225,6 +226,11 @@ final class TableWriter {
 
   /** Gives the entry's slot in the shard that replaces this one. */
   private int makeRoom(Shard full, long hash, Node entry) {
+    // A table that is being built or loaded has somebody waiting for it.
+    for (Shard shard : mayOverwrite() ? List.<Shard>of() : sweep.after(full, next.layout())) {
+      churn += shard.capacity();
+      renew(shard, room, 0, Place.ANYWHERE);
+    }
     churn += full.capacity();
     renew(full, room, entry.recordsTo() + Shard.MAX_APPEND_OVERHEAD, Place.ANYWHERE);
     return held(hash, entry, Node.outline()).slot;

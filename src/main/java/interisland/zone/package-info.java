@@ -12,12 +12,15 @@
 /// - A snapshot: notes the version; its readers pass over newer entries.
 /// - A draft: appends under the next version, which no snapshot has until the commit.
 /// - A full shard: is copied without its replaced entries; older snapshots keep the old block.
+/// - Sweeping: repacks a busy table's shards in the order of their addresses, to close the gaps.
 /// - Tidying: repacks a table that is calm, once a quarter of it has been replaced.
 /// - Freeing: is left to the garbage collector, which is called when old blocks pass 16 MiB or an
 ///   eighth of the tables.
 ///
 /// A shard is stored as it lies in memory, so a start only copies each block and checks its
-/// checksum. No file is mapped, because its bytes could change after they had been checked.
+/// checksum. No file is mapped, because its bytes could change after they had been checked. A
+/// returning node loads its zones in the background, and the changes that it has fetched meanwhile
+/// wait outside the heap.
 ///
 /// # Signed zones
 ///
