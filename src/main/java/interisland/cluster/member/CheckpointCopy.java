@@ -28,8 +28,11 @@ final class CheckpointCopy {
   /** Version 0.6 sends chunks of this size, whatever is asked for. */
   static final int MOST_CHUNK_BYTES = 256 << 10;
 
-  /** The most chunks that are asked for and not yet written. */
+  /** The most chunks that are on their way. */
   static final int WINDOW_CHUNKS = 8;
+
+  /** With those that are yet to be written. The network stays busy while a file is synced. */
+  private static final int MOST_UNWRITTEN_CHUNKS = 24;
 
   private static final int FIRST_FORMAT_THAT_HEEDS_READS = 7;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
@@ -130,6 +133,7 @@ final class CheckpointCopy {
           }
           advance();
         });
+    advance();
     return true;
   }
 
@@ -159,7 +163,9 @@ final class CheckpointCopy {
 
   private void advance() {
     long now = environment.raft().nanos();
-    while (!wanted.isEmpty() && awaited.size() + working < WINDOW_CHUNKS) {
+    while (!wanted.isEmpty()
+        && awaited.size() < WINDOW_CHUNKS
+        && awaited.size() + working < MOST_UNWRITTEN_CHUNKS) {
       if (pace.waitNanos(now) > 0) {
         wakeIn(pace.waitNanos(now));
         return;

@@ -136,12 +136,21 @@ final class CheckpointSender {
                     .execute(
                         () -> {
                           transfer.reading--;
-                          peers.send(from, chunk);
+                          send(from, read, chunk);
                         });
               } catch (IOException e) {
                 environment.raft().execute(() -> unsound(from, read.transfer()));
               }
             });
+  }
+
+  /** The copier's probes then wait in the network's queue alone, and not for its decrypting. */
+  private void send(Member to, PeerMessage.Read read, PeerMessage.Chunk chunk) {
+    if (read.statesLength()) {
+      peers.sendApart(to, chunk);
+    } else {
+      peers.send(to, chunk);
+    }
   }
 
   void unsound(Member from, long id) {

@@ -89,13 +89,7 @@ public record PeerEnvelope(
                   .varint(read.offset())
                   .varint(read.length())
                   .u8(bit(read.packed()));
-          case PeerMessage.Chunk chunk ->
-              out.u8('C')
-                  .u64(chunk.transfer())
-                  .varint(chunk.file())
-                  .varint(chunk.offset())
-                  .sized(chunk.bytes())
-                  .varint(chunk.plainLength());
+          case PeerMessage.Chunk chunk -> write(out.u8('C'), chunk);
           case PeerMessage.Unsound unsound -> out.u8('U').u64(unsound.transfer());
           case PeerMessage.Change change ->
               Members.write(
@@ -251,12 +245,20 @@ public record PeerEnvelope(
     return alarms;
   }
 
+  private static ByteWriter write(ByteWriter out, PeerMessage.Chunk chunk) {
+    int length = chunk.bytes().length;
+    out.u64(chunk.transfer()).varint(chunk.file()).varint(chunk.offset()).varint(length);
+    // With the exact room, the bytes are copied once and not three times.
+    out.reserve(length + ByteWriter.varintBytes(chunk.plainLength()));
+    return out.raw(chunk.bytes()).varint(chunk.plainLength());
+  }
+
   private static PeerMessage.Read read(ByteReader in) {
     return new PeerMessage.Read(
         in.u64(),
         in.count(Integer.MAX_VALUE),
         in.varint(),
-        in.remaining() > 0 ? in.count(Integer.MAX_VALUE) : Integer.MAX_VALUE,
+        in.remaining() > 0 ? in.count(Integer.MAX_VALUE) : PeerMessage.Read.UNSTATED_LENGTH,
         in.remaining() > 0 && in.u8() != 0);
   }
 

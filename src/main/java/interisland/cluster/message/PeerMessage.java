@@ -109,7 +109,14 @@ public sealed interface PeerMessage {
    * packed}. Version 0.6 sends and heeds neither.
    */
   record Read(long transfer, int file, long offset, int length, boolean packed)
-      implements PeerMessage {}
+      implements PeerMessage {
+    static final int UNSTATED_LENGTH = Integer.MAX_VALUE;
+
+    /** Whether the asker is later than version 0.6, and so takes chunks on either connection. */
+    public boolean statesLength() {
+      return length != UNSTATED_LENGTH;
+    }
+  }
 
   /** {@code plainLength} is 0 unless the bytes are compressed. */
   record Chunk(long transfer, int file, long offset, byte[] bytes, int plainLength)

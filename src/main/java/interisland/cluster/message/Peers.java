@@ -204,11 +204,16 @@ public final class Peers {
 
   /** Any thread may call. */
   public void send(Member to, PeerMessage message) {
-    environment
-        .network()
-        .send(
-            addresses.of(to),
-            new PeerEnvelope(cluster, self, addresses.own(), to, incarnation, message).encode());
+    environment.network().send(addresses.of(to), encode(to, message));
+  }
+
+  /** As {@link #send}, but later messages do not wait behind it. Version 0.6 would drop it. */
+  public void sendApart(Member to, PeerMessage message) {
+    environment.network().sendApart(addresses.of(to), encode(to, message));
+  }
+
+  private byte[] encode(Member to, PeerMessage message) {
+    return new PeerEnvelope(cluster, self, addresses.own(), to, incarnation, message).encode();
   }
 
   /**

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 public final class Lanes {
   private static final byte JOURNALS = 'J';
 
+  /** Starts a message of the log's that travels on the journals' connection. */
+  private static final byte APART = 'A';
+
   private final PeerNetwork network;
   private volatile Consumer<byte[]> journals = _ -> {};
 
@@ -18,8 +21,12 @@ public final class Lanes {
     this.network = network;
   }
 
-  private static boolean isForJournals(byte[] message) {
-    return message.length > 0 && message[0] == JOURNALS;
+  private static boolean isOf(byte lane, byte[] message) {
+    return message.length > 0 && message[0] == lane;
+  }
+
+  private void sendApart(byte lane, String address, byte[] message) {
+    network.sendApart(address, new ByteWriter(message.length + 1).u8(lane).raw(message).finish());
   }
 
   public PeerNetwork forLog() {
@@ -28,8 +35,10 @@ public final class Lanes {
       public void listen(Consumer<byte[]> receiver) {
         network.listen(
             message -> {
-              if (isForJournals(message)) {
+              if (isOf(JOURNALS, message)) {
                 journals.accept(Arrays.copyOfRange(message, 1, message.length));
+              } else if (isOf(APART, message)) {
+                receiver.accept(Arrays.copyOfRange(message, 1, message.length));
               } else {
                 receiver.accept(message);
               }
@@ -40,7 +49,7 @@ public final class Lanes {
       public void onHangUp(Consumer<byte[]> lastWords) {
         network.onHangUp(
             message -> {
-              if (!isForJournals(message)) {
+              if (!isOf(JOURNALS, message) && !isOf(APART, message)) {
                 lastWords.accept(message);
               }
             });
@@ -55,6 +64,11 @@ public final class Lanes {
       public void send(String address, byte[] message) {
         network.send(address, message);
       }
+
+      @Override
+      public void sendApart(String address, byte[] message) {
+        Lanes.this.sendApart(APART, address, message);
+      }
     };
   }
 
@@ -67,8 +81,7 @@ public final class Lanes {
 
       @Override
       public void send(String address, byte[] message) {
-        network.sendApart(
-            address, new ByteWriter(message.length + 1).u8(JOURNALS).raw(message).finish());
+        Lanes.this.sendApart(JOURNALS, address, message);
       }
     };
   }

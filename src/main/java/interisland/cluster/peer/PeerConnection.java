@@ -44,7 +44,17 @@ final class PeerConnection {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-out").daemon().factory());
 
+  /**
+   * TCP sends as much of a long message as its buffer holds, and lookups wait behind that in a slow
+   * network's queue. This much is a few milliseconds of it. A path with a longer round trip needs
+   * more, which is left to the kernel. See journal/paced-refills.md.
+   */
+  private static final int NEAR_BUFFER_BYTES = 96 << 10;
+
+  private static final long NEAR_NANOS = 8_000_000;
+
   private final String address;
+  private final boolean paced;
   private final PeerAddresses addresses;
   private final long beganNanos = System.nanoTime();
 
@@ -59,15 +69,22 @@ final class PeerConnection {
   private boolean used;
   private boolean closed;
 
-  private PeerConnection(String address, PeerAddresses addresses, Redial redial) {
+  private PeerConnection(String address, boolean paced, PeerAddresses addresses, Redial redial) {
+    this.paced = paced;
     this.redial = redial;
     this.addresses = addresses;
     this.address = address;
   }
 
+  /** {@code paced} says that the senders themselves keep the network's queue short. */
   static PeerConnection start(
-      String address, PeerAddresses addresses, Redial redial, SSLContext tls, Alarms alarms) {
-    PeerConnection outbound = new PeerConnection(address, addresses, redial);
+      String address,
+      boolean paced,
+      PeerAddresses addresses,
+      Redial redial,
+      SSLContext tls,
+      Alarms alarms) {
+    PeerConnection outbound = new PeerConnection(address, paced, addresses, redial);
     THREADS.execute(() -> outbound.run(tls, alarms));
     return outbound;
   }
@@ -163,7 +180,11 @@ final class PeerConnection {
     InetSocketAddress peer = addresses.await(address);
     SocketChannel channel = SocketChannel.open();
     try {
+      long began = System.nanoTime();
       channel.socket().connect(peer, CONNECT_MS);
+      if (!paced && System.nanoTime() - began < NEAR_NANOS) {
+        channel.socket().setSendBufferSize(NEAR_BUFFER_BYTES);
+      }
       return channel;
     } catch (IOException e) {
       channel.close();

@@ -141,7 +141,8 @@ public final class TlsNetwork implements PeerNetwork, AutoCloseable {
     PeerConnection connection = outbound.get(lane);
     Redial redial = connection == null ? new Redial() : connection.redial;
     if (redial.begin(System.nanoTime()) || connection == null) {
-      connection = PeerConnection.start(address, addresses, redial, tls, alarms);
+      connection =
+          PeerConnection.start(address, lane.endsWith(APART), addresses, redial, tls, alarms);
       outbound.put(lane, connection);
     }
     connection.offer(message);
