@@ -226,8 +226,9 @@ final class TableWriter {
 
   /** Gives the entry's slot in the shard that replaces this one. */
   private int makeRoom(Shard full, long hash, Node entry) {
-    // A table that is being built or loaded has somebody waiting for it.
-    for (Shard shard : mayOverwrite() ? List.<Shard>of() : sweep.after(full, next.layout())) {
+    // A table that is being built is tightened at the end.
+    for (Shard shard :
+        room == Room.BUILDING ? List.<Shard>of() : sweep.after(full, next.layout())) {
       churn += shard.capacity();
       renew(shard, room, 0, Place.ANYWHERE);
     }
