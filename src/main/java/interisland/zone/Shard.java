@@ -193,7 +193,7 @@ final class Shard {
 
   /** Whether the shard was made with more room than a calm table needs. */
   boolean isRoomy() {
-    return capacity - packedEnd > packedEnd / 16;
+    return capacity - packedEnd > ShardImage.calmRoom(packedEnd, depth);
   }
 
   static int capacityIn(byte[] block) {

@@ -31,6 +31,9 @@ final class ShardImage {
   /** In a table of about a gigabyte, half the room is worth twice the repacking. */
   private static final int HUGE_DEPTH = 13;
 
+  private static final int HUGE_SPARE_DIVISOR = 8;
+  private static final int LEAST_HUGE_SPREAD = 2;
+
   private static final int LEAST_SHARE_DIVISOR = 16;
   private static final int MIN_SPARE_BYTES = 128;
   private static final int MIN_SPARE_SLOTS = 6;
@@ -56,11 +59,16 @@ final class ShardImage {
      * Shards get from half to one and a half times the usual room. Changes fall evenly on them, so
      * with equal room they would all fill up at once. The room rises with the hash, as the
      * addresses do, so the gaps that they leave join up.
+     *
+     * <p>A huge table that is calm has shards with anything from next to no room to a busy one's.
+     * A burst then replaces them at a steady rate. With less room it would replace them all in
+     * seconds, and the old ones would pile up before they were freed.
      */
     int capacity(long length, int prefix, int depth, int nextEntryBytes) {
       long place = ((2L * prefix + 1) * SPREAD) >> (depth + 1);
-      int divisor = this == BUSY && depth >= HUGE_DEPTH ? 2 * spareDivisor : spareDivisor;
-      long spare = length / divisor * (SPREAD / 2 + place) / SPREAD;
+      boolean huge = depth >= HUGE_DEPTH && this != BUILDING;
+      int least = huge && this == SERVING ? LEAST_HUGE_SPREAD : SPREAD / 2;
+      long spare = length / (huge ? HUGE_SPARE_DIVISOR : spareDivisor) * (least + place) / SPREAD;
       return Math.toIntExact(length + spare + MIN_SPARE_BYTES + nextEntryBytes);
     }
   }
@@ -80,6 +88,11 @@ final class ShardImage {
     hashes = new long[maxEntries];
     starts = new long[maxEntries];
     lengths = new int[maxEntries];
+  }
+
+  /** About the most room that a shard of a calm table is given. */
+  static int calmRoom(int length, int depth) {
+    return length / (depth >= HUGE_DEPTH ? HUGE_SPARE_DIVISOR : Room.SERVING.spareDivisor / 2);
   }
 
   /** This image, or its parts if it has grown too large. */
