@@ -135,6 +135,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
 | [applying-a-backlog](applying-a-backlog.md) | applying 3 million edits faster |
 | [checkpoints-by-change](checkpoints-by-change.md) | a large zone is saved by its changes, a range at a time; lulls; the audit in a drain |
+| [overlapping-a-return](overlapping-a-return.md) | a returning gateway loads its zones while it fetches effects |
+| [gaps-between-shards](gaps-between-shards.md) | where a large table's memory went in a drain, and the sweep that gets it back |
 | [paced-refills](paced-refills.md) | a refill keeps the network's queue short, comes from a follower, and resumes |
 | [cost-of-an-edit](cost-of-an-edit.md) | history written once, rarer checkpoints, and what an edit still costs |
 | [feed-forwarding](feed-forwarding.md) | forwarding through a hub that is not trusted |
@@ -252,6 +254,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |
 | [baseline](baseline.md) | the first full-size run |
 | [cost-of-the-rules](cost-of-the-rules.md) | the full worst day on 0.5, beside 0.4.0 |
+| [ten-times-apart](ten-times-apart.md) | the day at ten times the size, on separate machines and on one |
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |

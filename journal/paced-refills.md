@@ -56,10 +56,33 @@ We had meant to copy the follower's existing checkpoint first, and a fresh one a
 Each file is checked as it ends, where all were read again at the end. After a failure or a restart, the copier keeps those that the next manifest lists too. Members' files differ, so it goes back to the same source while that gains something.
 Nothing is trusted but the checksum, so there is no record of progress to damage.
 
+## The probe had timed the copier's own work
+
+At ten times the size a copy over loopback ran at 125 to 235 MB/s, though nothing else used that network. The probes shared a connection with the chunks, so they waited while the copier decrypted its 2 MB window.
+The pace took that for the network's queue. Its smaller, compressed chunks then cost more CPU for each byte, which kept it low.
+
+Chunks now travel on the tickets' connection, and the probes wait only in the network. The window no longer counts chunks that wait for the disk, and a chunk is copied once into its message, not three times. These were not timed apart.
+
+| an empty gateway, 20 million names, on four shared cores | MiB | the copy, s | its own table, s |
+|---|---|---|---|
+| before, beside a busy origin | 1,500 | 11.9 | 15.6 |
+| after | 2,119 | 4.0 | 6.4 |
+
+## Effects had no pace
+
+A returning gateway asks for effects, which come a stretch of up to 3 MB at a time. TCP sends all that its buffer holds, so lookups at the leader waited behind them.
+
+| option | verdict |
+|---|---|
+| Cut effects into chunks, and pace them as a copy | On a crowded machine the pace falls to 8 MB/s, and a quick return matters most just then. Not built. |
+| **A send buffer of 96 KiB, if the peer is within 8 ms** | Chosen. It needs no protocol, and covers the log's long entries too. It bounds such messages to about 190 KB a round trip, so a longer path is left to the kernel. |
+
+With loopback limited to 200 Mbit/s, 44% of the lookups took over 20 ms during a return, and 13% with the smaller buffer. The effects took 3.0 and 2.9 s. In that test a lookup and its round cross the one queue four times.
+
 ## Not built: answering before the history has come
 
 History is about 45% of a checkpoint, and lookups need none of it. But a member without it may not vote, or it could be the only holder of a state that it lacks. One that does not vote is sent no entries, and so cannot be current.
-That needs learners in the log, and a store whose reads can wait for a file. The order of the files gains nothing without those.
+That needs learners in the log, and a store whose reads can wait for a file. The order of the files could only let the zones load while the history comes, which is about 2 s at ten times the size.
 
 ## What it costs
 

@@ -14,6 +14,7 @@
 /// # Limits
 ///
 /// - One peer message: 8 MiB.
+/// - In the network for a peer within 8 ms: about 190 KB, beside tickets and a refill's chunks.
 /// - Queued for one peer: 8 MiB or 4,096 messages; more are sent again later.
 /// - Received from peers and not yet handled: 32 MiB.
 /// - Inbound peer connections: 64, of which 16 in their handshake.
