@@ -60,8 +60,8 @@ final class ShardImage {
      * with equal room they would all fill up at once. The room rises with the hash, as the
      * addresses do, so the gaps that they leave join up.
      *
-     * <p>A huge table that is calm has shards with anything from next to no room to a busy one's.
-     * A burst then replaces them at a steady rate. With less room it would replace them all in
+     * <p>A huge table that is calm has shards with anything from next to no room to a busy one's. A
+     * burst then replaces them at a steady rate. With less room it would replace them all in
      * seconds, and the old ones would pile up before they were freed.
      */
     int capacity(long length, int prefix, int depth, int nextEntryBytes) {
