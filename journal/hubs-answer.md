@@ -41,7 +41,20 @@ Seed 14005037 found that a hub whose fast clock was set back told its outpost an
 An independent trial found that outposts marked a zone stale for up to a minute after its bound was cut to seconds. They read the bound in the zone list, and a hub with the whole zone noticed it only at its next heartbeat. It now hears `BoundChanged`.
 `hubs_beside_0_6` runs a hub, and then an origin, of 0.6.
 
-The prototype's seed 172 never cleared `misses-unanswered`. It could not be traced, since the simulation's draws have changed and the prototype was not kept as code to build on.
+The prototype's seed 172 never cleared `misses-unanswered`. The guess was a reply that waits for ever. A replay of the prototype showed that hubs had no part in it: [spare repair kept a slow modem full](real-rate.md#spare-repair-in-fragments), and could do so in this version too.
+
+## Many sites ask one
+
+[A fleet once stalled](fleet-at-size.md) when 172 sites asked one at 2.4 kbit/s. The first trial with headquarters as their hub showed that 24 of them still asked the site. They were thin too, a burst of changes was ahead of the answer to their inquiry, and after 5 s they took headquarters for one of 0.6. They could not return before the origin had answered, and that was cut off.
+A site now also allows the time that 32 kB take on the way, and never gives up so on a hub that has answered any inquiry. A site at 2.4 kbit/s whose hub does run 0.6 waits two minutes more, once.
+
+| sites that ask, in the simulation | all answered, during the cut | the thin site is current after its return |
+|---|---|---|
+| none | | 14 s |
+| 19 | 18 s | 28 s |
+| 172 | 19 s | 73 s |
+
+Each asker still sends the origin one inquiry. Leaving those out saved a third of the bytes, and no time, and an outpost that has had no answer from its origin cannot return to its hub in a conjunction. So they stay. `ThinSiteTest` has the case of 19.
 
 ## What is left
 

@@ -35,6 +35,7 @@ public final class Sources {
   private static final long PATIENCE_REAL_MS = 5000;
 
   private static final long DEAF_MS = 60_000;
+  private static final long BYTES_AHEAD = 32_000;
 
   private final StateContext replica;
   private final Transport transport;
@@ -177,16 +178,17 @@ public final class Sources {
     boolean fetching = origin.backlog.open() > 0 || !origin.reviews.isEmpty();
     boolean lately =
         state.lastTerm > 0 && replica.clock().elapsed() - state.since < HOUR_MS << MOST_DOUBLINGS;
-    return (fetching || lately) && isCapped(origin.island);
+    return (fetching || lately)
+        && windows(replica.island(), origin.island).anyMatch(Window::isCapped);
   }
 
-  private boolean isCapped(String island) {
+  /** The contacts that a message would take now. */
+  private Stream<Window> windows(String from, String to) {
     Routes routes = transport.routes();
-    return routes.route(replica.island(), island, replica.clock().now()).stream()
+    return routes.route(from, to, replica.clock().now()).stream()
         .flatMap(route -> route.hops().stream())
         .flatMap(
-            hop -> routes.plan().currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream())
-        .anyMatch(Window::isCapped);
+            hop -> routes.plan().currentOrNext(hop.from(), hop.to(), hop.departureMs()).stream());
   }
 
   /** An island of 0.6 never answers, so it is asked each day whether it has been upgraded. */
@@ -211,9 +213,25 @@ public final class Sources {
   private boolean isUnanswered(Source.State state, String hub) {
     return hub.equals(state.candidate)
         && state.willing == null
-        && isOverdue(hub, state.inquiredAt, 0)
+        && isOverdue(hub, state.inquiredAt, queueMs(hub))
         && transport.unacknowledgedSince(hub, Transport.Channel.REQUEST).stream()
-            .allMatch(since -> since > state.inquiredAt);
+            .allMatch(since -> since > state.inquiredAt)
+        && origins.values().stream().noneMatch(other -> hasAnswered(other, hub));
+  }
+
+  private static boolean hasAnswered(Origin origin, String hub) {
+    Source.State state = origin.source.state;
+    return hub.equals(origin.island)
+        ? state.originKnowsTerms
+        : hub.equals(state.candidate) && state.willing != null;
+  }
+
+  /** How long the hub's answer may wait behind its other messages on a thin link. */
+  private long queueMs(String hub) {
+    return windows(hub, replica.island())
+        .mapToLong(window -> window.sendingMs(BYTES_AHEAD))
+        .max()
+        .orElse(0);
   }
 
   private boolean isDeaf(String hub) {
