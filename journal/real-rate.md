@@ -78,3 +78,9 @@ Behind a NAT, changes resumed 451 s after a cut, since only the far side could r
 
 Zeros cannot announce a new address, so a party that has heard nothing for 70 s sends probes. Changes resumed after 8 and 26 s in two runs, and at 2.4 kbit/s after 29 and 6 s, for cuts of 20 and 100 s.
 There the wait for one report is five minutes, so a short hop that answers nothing for 18 s and four packets' time now counts as silent.
+
+## Spare repair in fragments
+
+A simulated link stood still for half an hour. Its modem had a third of the plan's rate, and dropped full datagrams. Spare repair filled it at the plan's rate, so next to no bundle came with both of its fragments. The rate was never found, as only new packets counted as a flow, and the few that were sent again in each round trip made no sample.
+
+Spare repair now counts as a flow while bundles are split. In 30 seeds with a backlog of 60 kB on that link, the slowest took 195 s in place of 1,782 s, and the median 142 s in place of 173 s. Whole bundles were left as they are: a third of them get through, and each one helps. `ThinSiteTest` has seven of the seeds.

@@ -487,6 +487,9 @@ public final class HopSender implements OutboundSession.Outcomes {
     }
     Frame.Spare spare = spare(window, true);
     schedule.spareSent(spare == null ? 0 : spare.sum().length);
+    if (spare != null && size.isLowered()) {
+      rate.spareSentInFragments(window, timing, timing.clock().now());
+    }
     return spare;
   }
 

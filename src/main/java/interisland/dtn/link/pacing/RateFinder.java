@@ -136,14 +136,36 @@ public final class RateFinder {
     wary &= prompt;
     credit--;
     sentAt = now;
-    long pauseMs =
-        timing.clock().during(PAUSE_REAL_MS) + window.sendingMs(4 * Sizes.MAX_PACKET_BYTES);
-    int itsTrial = trialSent ? trial + 1 : trial;
     if (fragmented) {
-      fragments.packetSent(itsTrial, now, pauseMs);
+      fragments.packetSent(nextTrial(), now, pauseMs(window, timing));
     } else {
-      meter.packetSent(source, itsTrial, now, pauseMs);
+      meter.packetSent(source, nextTrial(), now, pauseMs(window, timing));
     }
+    countForTrial(prompt, timing, now);
+    doubt.packetSent(source, now + timing.roundTrip() + window.sendingMs(source.packet().length));
+    if (doubt.takeTurn(timing, now)) {
+      test(timing, now);
+    }
+  }
+
+  /**
+   * Spare repair has left as fragments. It can fill the link by itself, and next to no bundle then
+   * comes whole, so it must count as a flow.
+   */
+  public void spareSentInFragments(Window window, Timing timing, long now) {
+    fragments.packetSent(nextTrial(), now, pauseMs(window, timing));
+    countForTrial(false, timing, now);
+  }
+
+  private int nextTrial() {
+    return trialSent ? trial + 1 : trial;
+  }
+
+  private static long pauseMs(Window window, Timing timing) {
+    return timing.clock().during(PAUSE_REAL_MS) + window.sendingMs(4 * Sizes.MAX_PACKET_BYTES);
+  }
+
+  private void countForTrial(boolean prompt, Timing timing, long now) {
     trialBegan = trialPackets++ == 0 ? now : trialBegan;
     // Only a short hop keeps to a lower rate until the verdict. On a long one, that takes too long.
     trialSent |=
@@ -151,10 +173,6 @@ public final class RateFinder {
             && (tried > rate || !prompt)
             && trialPackets >= TRIAL_PACKETS
             && now - trialBegan >= timing.clock().during(TRIAL_REAL_MS);
-    doubt.packetSent(source, now + timing.roundTrip() + window.sendingMs(source.packet().length));
-    if (doubt.takeTurn(timing, now)) {
-      test(timing, now);
-    }
   }
 
   private void test(Timing timing, long now) {
