@@ -212,6 +212,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
 | [format-7](format-7.md) | pinning the last 0.6, and why the converter stayed there |
 | [converter](converter.md) | one stored format, two programs in one package, and the switch's time at full size |
+| [ordinary-peers](ordinary-peers.md) | taking agents, resolvers, TLS clients and PEM files as they are |
 | [debian-package](debian-package.md) | the package, and the timer for backups |
 | [footprint](footprint.md) | an idle node's memory |
 | [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |
