@@ -64,3 +64,16 @@ The tests of processes that 0.7 added were then read for the same kind of chance
 | `ConjunctionIT` | It counted a lookup of a replica without waiting for that replica. |
 | `QueryLogIT` | It could read the log's size between its rename and its reopening. |
 | `ValidatedNamesIT` | It awaited one reply, and judged the next. |
+
+## The longest plan came twice
+
+`SmallMachineIT` once lost its site of 256 MiB to a full heap, on busy cores, just after a restart. This was a bug of the product. The first guess was that the replay held two or three plans. The kept folder showed otherwise: the acknowledgement had been late, so the authority had sent its plan of 12 MB again. To see whether that was a rival of the same version, `StatementLog` read the first one back, which holds it three times over, beside the new copy and both decoded plans.
+
+The log now keeps each statement's digest, and reads a row only for a true rival. The site's heap is 89 MiB.
+
+| that folder's replay | fails with | passes with |
+|---|---|---|
+| before | 89 MiB | 100 MiB |
+| now | 73 MiB | 76 MiB |
+
+The peak is now the check of the first copy's signature, for which the JDK makes two more copies. Only an Ed25519 of our own would avoid those.

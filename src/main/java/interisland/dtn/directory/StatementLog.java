@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.Cbor;
+import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import java.nio.ByteBuffer;
@@ -46,8 +47,11 @@ final class StatementLog {
     }
   }
 
-  /** What is needed to drop a row, which may be a plan of many megabytes, without reading it. */
-  private record Heading(String subject, long version, List<Audience> audiences) {}
+  /**
+   * What is needed to drop a row, or to know a copy of its statement, without reading it. It may be
+   * a plan of many megabytes, which reading holds three times over.
+   */
+  private record Heading(String subject, long version, List<Audience> audiences, byte[] digest) {}
 
   private final Store store;
   private final Map<Long, Heading> headings = new HashMap<>();
@@ -98,6 +102,8 @@ final class StatementLog {
   boolean isOutbidBy(Statement statement, Statement.Signed signed) {
     Long position = rivalOf(statement);
     return position != null
+        && !Arrays.equals(
+            Sha256.of(signed.statement()), requireNonNull(headings.get(position)).digest())
         && Arrays.compare(signed.statement(), row(position).signed().statement()) > 0;
   }
 
@@ -213,7 +219,9 @@ final class StatementLog {
   }
 
   private void index(Row row) {
-    headings.put(row.position(), new Heading(row.subject(), row.version(), audiencesOf(row)));
+    byte[] digest = Sha256.of(row.signed().statement());
+    headings.put(
+        row.position(), new Heading(row.subject(), row.version(), audiencesOf(row), digest));
     positions
         .computeIfAbsent(row.subject(), _ -> new TreeMap<>())
         .put(row.version(), row.position());
