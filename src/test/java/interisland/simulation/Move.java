@@ -239,19 +239,17 @@ final class Move implements Story {
     if (!holds || !site.equals(target)) {
       return Optional.empty();
     }
-    if (hurries && !zones.hasRestored() && lacksZoneAndPapers(island)) {
-      return lastExport().map(export -> () -> zones.add(site, export, true));
+    Zone present = island.state().view().zones().get(apex);
+    boolean added = present != null && present.info().origin().equals(site.name());
+    if (hurries && !added && !zones.hasRestored() && island.feeds().awaitsPapers(apex)) {
+      return lastExport()
+          .filter(_ -> present == null)
+          .map(export -> () -> zones.add(site, export, true));
     }
     if (island.suffixes().closed().contains(apex)) {
       return Optional.of(() -> open(site));
     }
-    return island.state().view().zones().get(apex) == null
-        ? Optional.of(() -> add(island))
-        : Optional.empty();
-  }
-
-  private boolean lacksZoneAndPapers(Island taker) {
-    return taker.feeds().awaitsPapers(apex) && taker.state().view().zones().get(apex) == null;
+    return present == null ? Optional.of(() -> add(island)) : Optional.empty();
   }
 
   /** With no papers to check it by, the operator must know which island's export is the last. */

@@ -269,6 +269,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void restarted(String island) {
     sealedHides().giveBack(island);
+    registry.get().tenures.streamsLost(island);
     hearing.askAgain(island);
     for (Feed feed : registry.get().takeAll()) {
       if (feed.session.isWith(island)) {

@@ -109,7 +109,7 @@ class DeedsTest {
     parties.settle();
 
     assertHolderEverywhere("p3");
-    assertThat(parties.book(3).inbox.isEmpty()).isTrue();
+    assertThat(parties.book(3).inbox.take().values()).singleElement().isEqualTo(new byte[0]);
   }
 
   @Test

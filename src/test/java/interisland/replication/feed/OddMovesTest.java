@@ -171,6 +171,42 @@ class OddMovesTest extends AbsentSubscriber {
     sea.awaitEqual(FARM, luna, mars);
   }
 
+  @Test
+  void aZoneThatComesBackAheadOfItsLongPapersKeepsItsSequences() {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    offer("luna");
+    luna.feeds.sendPapersApart();
+    sea.network.open = (from, to) -> !from.equals("mars") && to.equals("luna");
+    offer("earth");
+    assertThat(earth.feeds.awaitsPapers(APEX)).isTrue();
+
+    cutMarsOff();
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuffixMovesOnIfItsLongPapersWereLost(boolean deedComesLast) {
+    startWithTitan();
+    earth.feeds.sendPapersApart();
+    sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("luna");
+    if (deedComesLast) {
+      sea.couriers.holdUp("luna");
+    }
+    offer("luna");
+    earth.transport.startOver();
+    sea.couriers.release("luna");
+    sea.run(70_000);
+    assertThat(luna.feeds.awaitsPapers(APEX)).isTrue();
+
+    offer("titan");
+
+    assertThat(luna.directory.federation().holder(APEX)).isEqualTo("titan");
+  }
+
   /** A deed has room for the first number of zones without their followers, but not the second. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 16_000})

@@ -88,7 +88,7 @@
 ///
 /// A zone that was added before its papers is renumbered when they come, and followers get the
 /// updates that were made meanwhile. Until then the suffix is closed, and is not signed over again,
-/// unless its papers came and could not be used. If an operator opens it first, only the present
+/// unless they were lost or could not be used. If an operator opens it first, only the present
 /// version is published, at a sequence beyond all of the giver's. A hub may have given the zone to
 /// an island that it has yet to report. So one mark stands for all the others behind it, until the
 /// hub has heard that the zone left, and has named those that it served.

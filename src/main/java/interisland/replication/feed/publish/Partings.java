@@ -79,6 +79,7 @@ public record Partings(Context context, Registry registry) {
     }
     for (Listing listing : change.listed()) {
       if (own.catalog.get(listing.id()) == null
+          && !listing.hasMoved()
           && registry.tenures.isAheadOfPapers(listing.apex())) {
         registry.tenures.unopened.forget(listing.apex());
         own.followers.set(listing.apex(), Cursor.NONE, otherIslands());

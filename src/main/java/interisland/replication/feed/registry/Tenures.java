@@ -79,9 +79,13 @@ public final class Tenures {
     /** Our suffixes whose deeds have come ahead of their papers. */
     SortedSet<Name> papersDue = new TreeSet<>();
 
-    /** Those of them whose papers came, but could not be believed or opened. */
+    /** Those of them whose papers were lost on the way, or could not be believed or opened. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> papersUseless = new TreeSet<>();
+
+    /** When each island's streams last began anew, which drops any long papers in them. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedMap<String, Long> streamsLostAt = new TreeMap<>();
 
     /** The suffixes whose long papers have come, and have yet to be read. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -240,6 +244,10 @@ public final class Tenures {
     state.papersDue.add(suffix);
     state.papersUseless.remove(suffix);
     state.heldBefore.remove(suffix);
+    Deed deed = requireNonNull(deeds.of(suffix));
+    if (state.streamsLostAt.getOrDefault(deed.giver(), -1L) >= deed.generation()) {
+      despairOfPapers(suffix);
+    }
     context.editor().snapshot().all().stream()
         .filter(this::isCurrent)
         .forEach(this::noteFirstVersion);
@@ -249,6 +257,17 @@ public final class Tenures {
   public void despairOfPapers(Name suffix) {
     if (state.papersDue.contains(suffix)) {
       state.papersUseless.add(suffix);
+    }
+  }
+
+  /** All that an island had on its way here is lost, as after its restore. */
+  public void streamsLost(String island) {
+    state.streamsLostAt.put(island, context.replica().time());
+    for (Name suffix : state.papersDue) {
+      Deed deed = deeds.of(suffix);
+      if (deed != null && deed.giver().equals(island)) {
+        despairOfPapers(suffix);
+      }
     }
   }
 
