@@ -72,6 +72,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [failover](failover.md) | silence after a fault |
 | [slow-gateways](slow-gateways.md) | a slow disk, an unread log, a lack of CPU or a lossy path, and certificates between gateways |
 | [floating-addresses](floating-addresses.md) | moving an address within 0.2 s, and a planned stop |
+| [returns-on-one-core](returns-on-one-core.md) | why kills in turn made lookups late, and where a return's time goes |
 | [refused-lookups](refused-lookups.md) | local lookups that were refused for a flood of misses, for loss, or with no fault |
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |

@@ -1,5 +1,6 @@
 """What the scripts about gray failures share: an island whose gateways each have a network namespace and a disk that can be slowed,
-clients at every gateway, and a table of what they saw in each phase. Earth is in the federation but never runs, so misses get tickets."""
+clients at every gateway, and a table of what they saw in each phase. Earth is in the federation but never runs, so misses get tickets.
+With --https the gateways serve HTTPS alone."""
 import sys
 from rig import *
 import bisect
@@ -10,10 +11,11 @@ import json
 import multiprocessing
 import select
 import socket
+import ssl
 import struct
 import threading
 
-CONTROL = "--control" in sys.argv
+CONTROL, HTTPS = "--control" in sys.argv, "--https" in sys.argv
 now = (
     time.time
 )  # the kernel stamps each reply with this clock, so a slow client adds nothing to a lookup's time
@@ -69,7 +71,13 @@ def size(path, count):
 
 
 def get(ip, path, seconds=6):
-    connection = http.client.HTTPConnection(ip, 8053, timeout=seconds)
+    connection = (
+        http.client.HTTPSConnection(
+            ip, 8053, timeout=seconds, context=ssl.create_default_context(cafile="http.pem")
+        )
+        if HTTPS
+        else http.client.HTTPConnection(ip, 8053, timeout=seconds)
+    )
     try:
         connection.request("GET", path)
         reply = connection.getresponse()
@@ -160,6 +168,14 @@ def island(count=3, far=(), prepare=lambda gateway: None, options=""):
                 "every_s=86400\nbits_per_s=2000000\ndelay_s=600\n"
             )
         )
+    if HTTPS:
+        must(
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout http.key -out http.pem -days 900 -subj /CN=mars"
+            " -addext subjectAltName=" + ",".join(f"IP:{g.ip}" for g in gateways)
+        )
+        for gateway in gateways:
+            with open(f"mars/{gateway.name}.toml", "a") as config:
+                config.write(f'\n[http_tls]\ncertificate = "{D}/http.pem"\nkey = "{D}/http.key"\n')
     epoch = ""
     for gateway in gateways:
         prepare(gateway)

@@ -12,7 +12,10 @@ import interisland.zone.ZoneTables;
  */
 public record CheckpointPolicy(
     long logBytes, long replayMs, long keptLogBytes, long largeZoneNames) {
-  public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 200, 128 << 20);
+  /**
+   * On one busy core, the least work takes a start a second. See journal/returns-on-one-core.md.
+   */
+  public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 30, 128 << 20);
 
   private static final int REPLAY_NANOS_A_BYTE = 7;
   private static final long MAX_REPLAY_NANOS = 4_000_000_000L;

@@ -93,7 +93,7 @@ class CheckpointScheduleTest {
     CheckpointSchedule schedule =
         new CheckpointSchedule(
             VOTERS.get(member),
-            CheckpointPolicy.DEFAULT,
+            new CheckpointPolicy(32 << 20, 200, 128 << 20),
             loop,
             () -> replayMs * 1_000_000,
             () -> {});
