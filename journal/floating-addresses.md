@@ -27,6 +27,8 @@ Less patience would move the address at ordinary pauses of the collector.
 
 With three addresses, keepalived and its scripts took 2.6% of a core, and an idle gateway that had run for a minute took 2% more.
 
+The check does not touch HTTP, so HTTPS changes nothing. With `--https`, the same script lost 0.05 to 0.16 s in its eight faults, and keepalived with one address took 2.0% of a core.
+
 ## Two checks
 
 A check with 70 ms of patience can fail on every gateway at once, as when one of the two that run pauses. If that put keepalived into its fault state, nobody would hold the address for 2 s.

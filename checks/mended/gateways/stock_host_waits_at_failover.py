@@ -4,7 +4,7 @@ gateways healthy in between: its gateway is killed; its gateway is stopped; its 
 are dropped, while hosts and VRRP still reach it. Each fault is mended after 5 s, and the host goes on for 2 s more.
 Fault: That cost up to 1.6 s, as keepalived checked once a second, and waited for three adverts of 0.1 s.
 Right: Each fault leaves at most 0.3 s of lookups without the right answer within 50 ms.
-With --control each fault hits a gateway that does not hold the address. --conf=FILE tries another keepalived.conf. Each machine has a /run of its own,
+With --control each fault hits a gateway that does not hold the address. --conf=FILE tries another keepalived.conf, and --https has the gateways serve HTTPS. Each machine has a /run of its own,
 but all share one table of processes. Needs root, cc, curl, nft and keepalived, and takes about two minutes.
 Run from the root of a checkout. Exits 1 while the gap is there."""
 import os
