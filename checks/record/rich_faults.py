@@ -256,22 +256,19 @@ class Operator(Clients):
             return False
         (far,) = set(ISLANDS) - {hub, "luna"}
 
-        def state():
-            held, asking = (self.status(self.rng.choice(self.members[i])) for i in (hub, "luna"))
-            return {
-                zone
-                for zone, (_, whole, origin, _) in held["zones"].items()
-                if whole
-                and origin == far
-                and asking["sources"].get(far) == hub
-                and not asking["zones"].get(zone, [None, False])[1]
-                and zone not in M.COME + ["h.earth.", "mv.earth."]
-            }
+        zone = next(z for z in M.WHOLE[hub] if self.origin[z] == far and z not in M.WHOLE["luna"])
+
+        def is_whole(state):
+            return state["zones"].get(zone, [None, False])[1]
 
         with self.linking:
-            if not (zones := state()):
-                return time.sleep(1) or False
-            zone = self.rng.choice(sorted(zones))
+            held, asking = (self.status(self.rng.choice(self.members[i])) for i in (hub, "luna"))
+            if held["answering"] and not is_whole(held):
+                with self.span("subscribe", island=hub, zone=zone):
+                    return self.order(hub, f"subscribe?patterns={zone}", done=[409])
+            if not is_whole(held) or is_whole(asking) or asking["sources"].get(far) != hub:
+                time.sleep(1)
+                return False
             with self.span(what, hub=hub, far=far, zone=zone) as facts:
                 self.link("down", far, "orbiter")
                 name = f"u{self.rng.randrange(10**6)}.s0.{zone}"
