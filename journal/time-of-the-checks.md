@@ -54,3 +54,34 @@ A class is dealt into parts by its methods' names. The first part takes whatever
 With the tests of format 7, which make 5,297, the queue took 807 s at 0e360db7, with other work on four of the cores. That is 0.73 of the 1,110 s, and not the half that was aimed for. The two runs were on different machines, and are one each.
 The jobs' times add up to 9,100 s, or about 570 s for each of 16 pairs of cores before the wider jobs are counted. So the queue is now full, and what is left to gain is in the tests themselves. The longest are `UpgradeFrom05IT`, at 420 s, and `CatchUpTest`, at 360.
 The estimate of nine minutes had assumed that a process test is as quick on two cores of its own as on a share of 32. The queue has not been run on a machine of two cores.
+
+## The pauses of the tests
+
+At 6dca467d the queue took 723 s on CI's 32 idle cores, and the aim was 555. Its jobs held 21,200 core-seconds: 12,800 for the tests of processes, and 5,200 for the simulated ones. The guess was that short-lived JVMs burn the cores on optimised code that they never use. So some classes were sampled with `perf`, on two cores of a busy machine, one run each.
+
+| class | time | CPU | of which |
+|---|---|---|---|
+| `MovesIT` | 178 s | 223 s | 87 commands at 1.1 s each, and 25 gateways and emulators at 5 s |
+| `ZonesIT` | 88 s | 109 s | 66 commands, 51 s; gateways and emulators, 57 s |
+| `UpgradeFrom04IT` | 118 s | 159 s | gateways and emulators, 121 s |
+| `CutTest`, simulated | 102 s | 136 s | the optimising compiler, 37 s |
+
+That guess was wrong for the processes. Their CPU goes to the interpreter and the quick compiler, with no method above 2%. But they use only 1.3 of their two cores, and so do the simulated tests.
+
+| option | result |
+|---|---|
+| Only the quick compiler, for every process of a lab | 223 s of CPU became 211. Dropped: the tests would no longer run the JVM that users get. |
+| Run the commands inside the test's JVM | Not built. It would save up to two fifths, and leave the launcher and the exit statuses untested. |
+| Three cores for two labs, or longer pauses in `eventually` | Not built. Either makes a test likelier to fail by chance. |
+| The serial collector and less inlining, for the simulated tests | 136 s of CPU became 96. Taken. |
+| **Run the simulated tests at idle priority, on any core** | Taken. No clock can fail them, and a lab's thread takes its core back at once. It frees a quarter of the queue. |
+| Compile without the lint, and lint in the pauses too | Taken. On four cores, the tests can start after 24 s of compiling, and not 86. |
+| Order the jobs by CI's times, and deal the two largest packages into three | Taken. Three jobs of 40 to 60 s had been the last to end. |
+
+Idle priority alone is not enough where Linux shares the cores among sessions first, since each process of a lab is a session. So such a job also gets a session of its own, at the lowest share. On a machine that other work fills, these jobs would starve, so they get their priority back once the rest have ended.
+
+By CI's times, what is left holds 16,100 core-seconds, or 505 s on 32 cores, before whatever the shared caches cost. That is a sum, and not a measurement.
+
+Eleven classes of processes, among them four of the five longest, then passed on two cores each of a machine at a load of 50 to 240. So did two of the longest simulated classes, in their pauses. None of those labs raised `short-of-cpu`, `disk-slow` or `peer-lossy`, which would have failed the few tests that expect no alarm at a given moment.
+
+CI skips 60 tests. Of those, 44 are known bugs and 15 are stated limits, each of which fails if it stops failing. The last needs a file that its user may not read, and CI runs as root.
