@@ -31,6 +31,12 @@ A plan and a config cannot change at one moment. So plain addresses serve every 
 
 A lab at first refused `via`, as its emulator had one direction for each pair. It now has one for each link, so an operator can try a ship's plan before it sails.
 
+## A plan that has ended
+
+Seed 30100050 exiled an island with two links until its plan had ended, and it never learnt the next. A party with no contact left answers its neighbour's invitation all the same, but that answer named no link. A real gateway would have sent it by the first in its config, whether or not that worked. Nor did it answer echoes, so the neighbour took both links for failed, and kept to the wide one.
+
+Such a party now answers each echo by its own link, and invitations by each link in turn. Answering by all links at once was the simpler rule, but the dear one would then pay for every invitation.
+
 ## An independent check
 
 On real processes, a miss that was made as the wide link failed took 60 s, as both ends must switch. The manual had said 35 s.

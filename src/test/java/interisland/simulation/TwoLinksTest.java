@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.federation.plan.Contact;
 import interisland.node.config.Scenario.Fades;
 import interisland.node.config.Scenario.Modem;
 import interisland.node.config.Scenario.Noise;
+import interisland.node.config.Scenario.NoisyContact;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Transaction;
 import interisland.simulation.Blueprint.Hours;
@@ -86,23 +89,44 @@ class TwoLinksTest {
     assertThat(onBackup()).isLessThan(1500);
   }
 
-  private void open(int gateways, Hours wide, Noise noise) {
-    var follow = List.of(ZonePattern.of("shore."));
-    Blueprint plan =
-        new Blueprint()
-            .island(
-                new Blueprint.Island(
-                    "shore", gateways, List.of(SHORE), zone("shore."), List.of(), true))
-            .island(
-                new Blueprint.Island(
-                    "ship", gateways, List.of(Name.of("ship.")), zone("ship."), follow, true))
-            .link("shore", "ship", wide, 2_000_000, 300, noise)
-            .via("vsat", false)
-            .link("shore", "ship", Hours.ALWAYS, 128_000, 600, Noise.NONE)
-            .via("iridium", true)
-            .capped(CAP);
-    world = new World(plan, 1).start();
+  @ParameterizedTest
+  @ValueSource(strings = {"vsat", "iridium"})
+  void aShipWhosePlanHasEndedLearnsTheNextByEitherLink(String failed) {
+    Hours oneDay = new Hours(0, DAY, 0, Contact.FOR_EVER);
+    world = new World(plan(1, oneDay, oneDay, Noise.NONE), 1).start();
     world.run(20_000);
+    world.skip(2 * DAY);
+    cut(failed, true);
+
+    var next = plan(1, Hours.ALWAYS, Hours.ALWAYS, Noise.NONE).contacts;
+    world.space.open(next);
+    var order =
+        new DirectoryCommand.SetPlan(next.stream().map(NoisyContact::contact).toList(), false);
+    world.await(
+        world.site("shore").machines().getFirst().gateway().island().state().propose(order));
+
+    arrivesWithin(change(1), 30 * MINUTE);
+  }
+
+  private void open(int gateways, Hours wide, Noise noise) {
+    world = new World(plan(gateways, wide, Hours.ALWAYS, noise), 1).start();
+    world.run(20_000);
+  }
+
+  private static Blueprint plan(int gateways, Hours wide, Hours thin, Noise noise) {
+    var follow = List.of(ZonePattern.of("shore."));
+    return new Blueprint()
+        .island(
+            new Blueprint.Island(
+                "shore", gateways, List.of(SHORE), zone("shore."), List.of(), true))
+        .island(
+            new Blueprint.Island(
+                "ship", gateways, List.of(Name.of("ship.")), zone("ship."), follow, true))
+        .link("shore", "ship", wide, 2_000_000, 300, noise)
+        .via("vsat", false)
+        .link("shore", "ship", thin, 128_000, 600, Noise.NONE)
+        .via("iridium", true)
+        .capped(CAP);
   }
 
   private static List<OwnZone> zone(String apex) {

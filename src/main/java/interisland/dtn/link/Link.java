@@ -726,6 +726,11 @@ public final class Link {
     }
 
     @Override
+    public List<String> linksTo(String party) {
+      return choice.linksTo(party);
+    }
+
+    @Override
     public void activate(Neighbour neighbour, long withinMs) {
       Link.this.activate(neighbour, withinMs);
     }

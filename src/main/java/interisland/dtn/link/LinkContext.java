@@ -1,6 +1,7 @@
 package interisland.dtn.link;
 
 import interisland.dtn.link.routing.Topology;
+import java.util.List;
 
 /** What the parts of a {@link Link} need of it. Only its loop may call. */
 interface LinkContext {
@@ -10,6 +11,9 @@ interface LinkContext {
   boolean isLeading();
 
   Neighbour neighbour(String name);
+
+  /** The names of the links to a party, if it has several. */
+  List<String> linksTo(String party);
 
   /** Has the neighbour visited within so much real time. */
   void activate(Neighbour neighbour, long withinMs);

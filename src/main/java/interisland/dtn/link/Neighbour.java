@@ -41,6 +41,9 @@ final class Neighbour {
   /** The link that was last sent by, if there are several. */
   String via = "";
 
+  /** How often it has been answered outside the plan. */
+  int acceptances;
+
   HopSender sender;
   Timing timing;
   private final Outages outages;

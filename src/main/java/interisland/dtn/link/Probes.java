@@ -7,6 +7,7 @@ import interisland.dtn.link.routing.LinkChoice;
 import interisland.dtn.link.routing.Ways;
 import interisland.federation.plan.Route;
 import interisland.federation.plan.Window;
+import java.util.List;
 
 /**
  * Finds out which ways, links and gateways can reach a neighbour, and answers its own questions of
@@ -104,6 +105,12 @@ final class Probes implements LinkChoice.Outlet {
   }
 
   @Override
+  public void answerUnplanned(String party, Frame.Echo answer) {
+    answer(
+        link.neighbour(party), node.wire().linkTo(party, answer.via()), answer, node.clock().now());
+  }
+
+  @Override
   public boolean isListed(Window window) {
     return node.wire().needsKeepalives(transmitter.wireName(window));
   }
@@ -159,16 +166,24 @@ final class Probes implements LinkChoice.Outlet {
   }
 
   /** Our plan may have run out. The neighbour sends the next at full rate once it is answered. */
-  private void answerOutsidePlan(Neighbour neighbour, String via, long now) {
+  private void answerOutsidePlan(Neighbour neighbour, String party, long now) {
     if (link.isLeading()
         && !keeper.isFull()
         && link.topology().knows(neighbour.name)
         && neighbour.timing.window(now).filter(window -> window.isOpen(now)).isEmpty()) {
       run = run == 0 ? node.random().nextInt() | 1 : run;
-      transmitter
-          .datagrams(neighbour, new Frame.Acceptance(run), now)
-          .forEach(datagram -> node.wire().answer(node.wire().linkTo(via, ""), datagram));
+      // Any of several links may be the only one that works, so they take turns.
+      List<String> links = link.linksTo(party);
+      String via =
+          links.isEmpty() ? "" : links.get(Math.floorMod(neighbour.acceptances++, links.size()));
+      answer(neighbour, node.wire().linkTo(party, via), new Frame.Acceptance(run), now);
     }
+  }
+
+  private void answer(Neighbour neighbour, String wireName, Frame frame, long now) {
+    transmitter
+        .datagrams(neighbour, frame, now)
+        .forEach(datagram -> node.wire().answer(wireName, datagram));
   }
 
   /** Whether the wire keeps the way open on that link to a party. */

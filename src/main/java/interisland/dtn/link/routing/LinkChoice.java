@@ -32,6 +32,9 @@ public final class LinkChoice {
     /** Returns false if the contact's times or cap do not allow that now. */
     boolean send(Window window, Frame.Echo echo);
 
+    /** Sends an answer by its link, on which the plan here has run out. */
+    void answerUnplanned(String party, Frame.Echo answer);
+
     /** Whether the neighbour has an address there that needs no traffic to keep it open. */
     boolean isListed(Window window);
   }
@@ -137,6 +140,11 @@ public final class LinkChoice {
     return byParty.containsKey(party) && links(party).containsKey(via);
   }
 
+  /** The names of the links to a party, whether or not they have a contact left. */
+  public List<String> linksTo(String party) {
+    return List.copyOf(links(party).keySet());
+  }
+
   private Map<String, Named> links(String party) {
     return byParty.getOrDefault(party, new TreeMap<>());
   }
@@ -169,15 +177,26 @@ public final class LinkChoice {
     for (var each : List.copyOf(owed.keySet())) {
       if (!answered.contains(each)) {
         Frame.Echo answer = requireNonNull(owed.get(each));
-        Optional<Window> way =
-            Optional.ofNullable(links(Channel.partyOf(each)).get(answer.via()))
-                .flatMap(link -> wayOut(link, now));
-        if (way.isEmpty() || outlet.send(way.get(), answer)) {
+        Named link = links(Channel.partyOf(each)).get(answer.via());
+        if (link == null || answer(link, answer, now)) {
           owed.remove(each);
           answered.add(each);
         }
       }
     }
+  }
+
+  /** Returns false if the answer must wait. */
+  private boolean answer(Named link, Frame.Echo answer, long now) {
+    // The neighbour may have a newer plan, and must find a link that works to send it by.
+    if (!hasContactLeft(link, now)) {
+      outlet.answerUnplanned(link.party, answer);
+    }
+    return wayOut(link, now).map(way -> outlet.send(way, answer)).orElse(true);
+  }
+
+  private boolean hasContactLeft(Named link, long now) {
+    return link.plan.currentOrNext(planned.self(), link.party, now).isPresent();
   }
 
   private Optional<Window> wayOut(Named link, long now) {
@@ -216,10 +235,7 @@ public final class LinkChoice {
     Set<String> keys = new TreeSet<>();
     for (Map<String, Named> links : byParty.values()) {
       if (links.values().stream()
-          .anyMatch(
-              link ->
-                  !link.trial.hasFailed()
-                      && link.plan.currentOrNext(planned.self(), link.party, now).isPresent())) {
+          .anyMatch(link -> !link.trial.hasFailed() && hasContactLeft(link, now))) {
         links.values().stream()
             .filter(link -> link.trial.hasFailed())
             .forEach(link -> keys.add(link.key()));

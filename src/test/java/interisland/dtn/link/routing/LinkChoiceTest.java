@@ -65,6 +65,11 @@ class LinkChoiceTest implements LinkChoice.Outlet {
   }
 
   @Override
+  public void answerUnplanned(String party, Frame.Echo answer) {
+    throw new AssertionError("the plan has not run out");
+  }
+
+  @Override
   public boolean isListed(Window window) {
     return true;
   }
