@@ -44,6 +44,10 @@ The link, the crash and the skip of 20100033 were mended. So was [the refusal of
 
 That is three times the share of failures at 35c3a8b9. The simulation draws more, but the new code is not ruled out.
 
+### Silent for good
+
+In seed 30101135 at 9475959d an island never went round a hub with a full disk, because it took both of its own links for silent. The guess was two reports that were applied in the wrong order, and a periodic check of them was written and thrown away. The cause was a sorted copy of the silent neighbours, which outlived the list when a gateway stopped leading. `SilentHubTest` has it.
+
 ### A file that the check read first
 
 The last comparison of stores reads every value, and so can be the first to read one that the simulation damaged. Skipping that gateway would have hidden a damage that is never mended. The gateway must now mend it, converge again and pass the whole comparison, and no more damage may be found than was done. Seed 20200195 passes so at ffee0820.

@@ -23,6 +23,7 @@ import interisland.zone.file.ZoneFiles;
 import interisland.zone.journal.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,6 +218,32 @@ class SilentHubTest {
     miss("c.earth.");
     runHours(2);
     assertThat(source()).isEqualTo("earth");
+  }
+
+  /** An island that takes all its links for silent would never go round its hub. */
+  @Test
+  void aGatewayThatLeadsAgainHasForgottenWhoWasSilent() {
+    Site outpost = world.site("outpost");
+    runHours(1);
+    Machine first = outpost.leader().orElseThrow();
+    var transport = first.gateway().island().transport();
+    world.space.cutOff("outpost", true);
+    miss("a.hub.");
+    assertThat(world.runUntil(() -> !transport.silent().isEmpty(), 60_000)).isTrue();
+    passLeadTo(outpost.machines().stream().filter(each -> !each.equals(first)).toList().getFirst());
+    world.space.cutOff("outpost", false);
+    assertThat(world.runUntil(() -> transport.silent().isEmpty(), 60_000)).isTrue();
+
+    passLeadTo(first);
+    runHours(1);
+
+    assertThat(transport.silent()).isEmpty();
+  }
+
+  private void passLeadTo(Machine next) {
+    var log = next.site.leader().orElseThrow().gateway().island().state().log();
+    log.passLeadTo(next.member);
+    assertThat(world.runUntil(() -> next.site.leader().equals(Optional.of(next)), 10_000)).isTrue();
   }
 
   private static Sources sources(Machine machine) {

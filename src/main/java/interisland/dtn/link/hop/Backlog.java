@@ -156,6 +156,7 @@ public final class Backlog {
     booked.clear();
     overflows.clear();
     silent.clear();
+    silentInOrder = null;
     holds.clear();
     unassigned.clear();
     custodians.clear();
