@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The state of the messages between this island and one other. It is stored as Cbor. */
+/** The state of the messages between this island and one other. {@link StreamRow} stores it. */
 final class PeerStreams {
   /** One channel, both ways. Numbers count fragments. Most are unused, and then store nothing. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The {@link Transport#pulse pulses} between this island and one other. They are numbered across
- * all channels, so that none is read twice or after a later one. It is stored as Cbor.
+ * all channels, so that none is read twice or after a later one.
  */
 final class Pulses {
   /** Of the pulses that wait for earlier messages, only the latest are kept. */

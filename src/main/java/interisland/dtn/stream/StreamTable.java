@@ -1,7 +1,6 @@
 package interisland.dtn.stream;
 
 import interisland.base.codec.ByteWriter;
-import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.StateContext;
 import java.util.Collection;
@@ -46,7 +45,7 @@ final class StreamTable {
         .scanPrefix(
             Keyspace.POST.key(RECORDS).toBytes(),
             (key, value) -> {
-              PeerStreams them = Cbor.decode(value, PeerStreams.class);
+              PeerStreams them = StreamRow.read(value);
               all.put(them.island, them);
               return true;
             });
@@ -56,7 +55,7 @@ final class StreamTable {
 
   void flush() {
     for (PeerStreams them : changed.values()) {
-      replica.store().put(key(RECORDS, them).toBytes(), Cbor.encode(them));
+      replica.store().put(key(RECORDS, them).toBytes(), StreamRow.write(them));
     }
     changed.clear();
   }

@@ -68,6 +68,26 @@ final class Timeliness {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private long overstatedMs;
 
+  /** See {@link StreamRow}. */
+  void code(RowCoder row) {
+    heard = code(heard, row);
+    best = code(best, row);
+    edition = row.number(edition);
+    editionSince = row.number(editionSince);
+    setBacks = (int) row.number(setBacks);
+    overstatedMs = row.number(overstatedMs);
+  }
+
+  private static @Nullable Pair code(@Nullable Pair pair, RowCoder row) {
+    if (!row.flag(pair != null)) {
+      return null;
+    }
+    Pair given = pair == null ? new Pair(0, 0, 0) : pair;
+    Pair coded =
+        new Pair(row.number(given.time), row.number(given.elapsed), row.number(given.lightMs));
+    return pair == null ? coded : pair;
+  }
+
   /** Our time for a packet, rounded down so that its echo shows whether it has been corrected. */
   long stamp(long now) {
     return now - Math.floorMod(now - setBacks, GENERATIONS);

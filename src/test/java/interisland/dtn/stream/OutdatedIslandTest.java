@@ -172,7 +172,7 @@ class OutdatedIslandTest {
 
   private static PeerStreams streams(Island at, Island with) {
     at.transport().flush();
-    return Cbor.decode(at.gateways.getFirst().store.get(key(with)), PeerStreams.class);
+    return StreamRow.read(at.gateways.getFirst().store.get(key(with)));
   }
 
   private static void change(Island at, Island with, Consumer<PeerStreams> change) {

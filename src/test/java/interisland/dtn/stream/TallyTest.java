@@ -139,7 +139,7 @@ class TallyTest {
   @Test
   void norIsOneJoinedThatWasWrittenBeforeTheReceiversVersionWasKnown() {
     beginInFormat5();
-    PeerStreams unaware = Cbor.decode(snapshot(), PeerStreams.class);
+    PeerStreams unaware = StreamRow.read(snapshot());
     unaware.tallies = false;
     goBackTo(Cbor.encode(unaware));
     sendWithout(1, 2, 2000);
@@ -201,7 +201,7 @@ class TallyTest {
   @Test
   void anIdleIslandThatIsUpgradedAfterTheOtherChecksItsFirstMessage() {
     beginInFormat5();
-    PeerStreams old = Cbor.decode(snapshot(), PeerStreams.class);
+    PeerStreams old = StreamRow.read(snapshot());
     old.on(Channel.REPLY).taken = null;
     old.tallies = false;
     old.sentTallies = false;
@@ -256,7 +256,7 @@ class TallyTest {
 
   /** Leaves the sender's stream as one whose messages so far had no checks. */
   private void beginInFormat5() {
-    PeerStreams sender = Cbor.decode(snapshot(), PeerStreams.class);
+    PeerStreams sender = StreamRow.read(snapshot());
     sender.on(Channel.REPLY).written = null;
     sender.on(Channel.REPLY).checkedFrom = null;
     goBackTo(Cbor.encode(sender));
@@ -269,7 +269,7 @@ class TallyTest {
     space.run(2 * MINUTE);
     b.transport().flush();
     byte[] stored = b.gateways.getFirst().store.get(Keyspace.POST.key(3).text("a").toBytes());
-    PeerStreams theirs = Cbor.decode(stored, PeerStreams.class);
+    PeerStreams theirs = StreamRow.read(stored);
     StreamFrame.Ack ack = StreamFrame.Ack.of(theirs);
     var old = new StreamFrame.Ack(ack.renewed(), ack.channels(), ack.settled(), ack.pulse(), null);
     var frame = new StreamFrame(theirs.announcedEpoch(), theirs.theirEpoch, space.clock.now(), old);
@@ -282,7 +282,7 @@ class TallyTest {
     b.transport().flush();
     var store = b.gateways.getFirst().store;
     byte[] key = Keyspace.POST.key(3).text("a").toBytes();
-    PeerStreams receiver = Cbor.decode(store.get(key), PeerStreams.class);
+    PeerStreams receiver = StreamRow.read(store.get(key));
     change.accept(receiver);
     store.put(key, Cbor.encode(receiver));
     b.transport().reload();

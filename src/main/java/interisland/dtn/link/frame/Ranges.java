@@ -53,7 +53,7 @@ public final class Ranges {
 
   /** As many of the lowest runs as fit. */
   public byte[] toBytes(int maxBytes) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(2 * Long.BYTES);
     long end = 0;
     for (var run : runs.entrySet()) {
       int before = out.size();
@@ -103,7 +103,7 @@ public final class Ranges {
   /** The runs, cut to these bounds. */
   public List<Run> within(long from, long to) {
     List<Run> found = new ArrayList<>();
-    if (from < to) {
+    if (from < to && size > 0) {
       Long start = runs.floorKey(from);
       for (var run : runs.subMap(start == null ? from : start, to).entrySet()) {
         if (run.getValue() > from) {
