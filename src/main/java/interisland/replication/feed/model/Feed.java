@@ -107,6 +107,9 @@ public final class Feed {
   public final Copies copies;
   public final SortedMap<String, FeedSubscriber> subscribers = new TreeMap<>();
 
+  /** False only if every subscriber has a session. It spares each log entry a look at them all. */
+  public boolean mayHaveStandIns = true;
+
   /** Zones to settle before the log entry ends. */
   public final SortedSet<Long> touched = new TreeSet<>();
 
@@ -339,9 +342,10 @@ public final class Feed {
 
   /** The subscribers that are on our epoch: only their zone numbers mean what ours do. */
   public List<FeedSubscriber> served() {
-    return subscribers.values().stream()
-        .filter(subscriber -> listed() && subscriber.state.epoch == epoch())
-        .toList();
+    long epoch = epoch();
+    return listed()
+        ? subscribers.values().stream().filter(each -> each.state.epoch == epoch).toList()
+        : List.of();
   }
 
   /**

@@ -15,6 +15,7 @@ import interisland.replication.feed.wire.StoredMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -83,6 +84,26 @@ public final class FeedSubscriber {
     /** The zones whose transactions share no segment with another's. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedSet<Long> apart = new TreeSet<>();
+
+    /** Every field but the collections. */
+    private long[] numbers() {
+      long flags = (opening ? 1 : 0) | (suspended ? 2 : 0) | (asks ? 4 : 0);
+      return new long[] {
+        session,
+        generation,
+        epoch,
+        beat,
+        listSent,
+        messagesSent[0],
+        messagesSent[1],
+        heardAt,
+        behindSince,
+        flags,
+        notice,
+        trail,
+        series
+      };
+    }
   }
 
   public final String island;
@@ -97,8 +118,12 @@ public final class FeedSubscriber {
 
   private Choice choice;
 
-  /** The row as this object last wrote it. Most of a fleet's do not change between two flushes. */
-  private byte[] saved = {};
+  /** What this object last wrote. Most of a fleet's rows do not change between two flushes. */
+  private long[] savedNumbers = {};
+
+  private List<ZonePattern> savedPatterns = List.of();
+  private Set<String> savedBehind = Set.of();
+  private Set<Long> savedApart = Set.of();
 
   public FeedSubscriber(Store store, String origin, String island, State state) {
     this.island = island;
@@ -130,10 +155,16 @@ public final class FeedSubscriber {
   }
 
   void flush(Store store, String origin) {
-    byte[] row = Cbor.encode(state);
-    if (!Arrays.equals(row, saved)) {
-      store.put(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(), row);
-      saved = row;
+    long[] numbers = state.numbers();
+    if (!Arrays.equals(numbers, savedNumbers)
+        || !savedPatterns.equals(state.patterns)
+        || !savedBehind.equals(state.formerlyBehind)
+        || !savedApart.equals(state.apart)) {
+      store.put(FeedTable.SUBSCRIBERS.key(origin).text(island).toBytes(), Cbor.encode(state));
+      savedNumbers = numbers;
+      savedPatterns = List.copyOf(state.patterns);
+      savedBehind = Set.copyOf(state.formerlyBehind);
+      savedApart = Set.copyOf(state.apart);
     }
     cursors.flush();
   }

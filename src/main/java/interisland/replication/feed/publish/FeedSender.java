@@ -109,6 +109,7 @@ public final class FeedSender {
   /** A sequence of an own zone at which a full segment has ended. */
   private record Seam(long id, long sequence) {}
 
+  private static final int ASKED_AT_ONCE = 2 * MAX_ALIKE;
   private static final int MAX_TURNS_PASSED_OVER = 4;
   private static final int MAX_SEAMS = 4096;
 
@@ -130,6 +131,9 @@ public final class FeedSender {
    * comes, at the origin's pace.
    */
   private final Set<Pipeline> resting = new HashSet<>();
+
+  /** By island, the room in the quick lane that was just found, until a round has used it. */
+  private Map<String, Long> knownRooms = new HashMap<>();
 
   public FeedSender(
       Context context,
@@ -194,6 +198,7 @@ public final class FeedSender {
       Round round =
           new Round(
               context.transport(),
+              knownRooms,
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
       waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
@@ -431,8 +436,30 @@ public final class FeedSender {
   }
 
   private void endRests() {
-    resting.clear();
-    pump(registry.get().takeOwn());
+    endRests(registry.get().takeOwn().subscribers.values().stream().toList(), new HashMap<>());
+  }
+
+  /**
+   * Asking for a fleet's room is most of a round's planning. So that is done first, a few
+   * subscribers at a time, and updates pass between them.
+   */
+  private void endRests(List<FeedSubscriber> unasked, Map<String, Long> rooms) {
+    if (unasked.size() <= ASKED_AT_ONCE) {
+      resting.clear();
+      knownRooms = rooms;
+      pump(registry.get().takeOwn());
+      knownRooms = new HashMap<>();
+      return;
+    }
+    for (FeedSubscriber each : unasked.subList(0, ASKED_AT_ONCE)) {
+      if (resting.contains(each.pipeline) && !each.due.isEmpty()) {
+        rooms.put(each.island, context.transport().room(each.island, SessionStream.QUICK.channel));
+      }
+    }
+    context
+        .replica()
+        .loop()
+        .execute(() -> endRests(unasked.subList(ASKED_AT_ONCE, unasked.size()), rooms));
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */

@@ -401,13 +401,16 @@ public final class Registry {
       feed.wanted.dropInherited();
       changed(feed.origin);
     }
-
-    for (FeedSubscriber spent :
-        feed.subscribers.values().stream()
-            .filter(each -> each.isStandIn() && each.cursors.rows().isEmpty())
-            .toList()) {
-      feed.dropSubscriber(spent.island);
-      changed(feed.origin);
+    if (feed.mayHaveStandIns) {
+      List<FeedSubscriber> sessionless =
+          feed.subscribers.values().stream().filter(each -> each.state.session == 0).toList();
+      feed.mayHaveStandIns = !sessionless.isEmpty();
+      for (FeedSubscriber each : sessionless) {
+        if (each.isStandIn() && each.cursors.rows().isEmpty()) {
+          feed.dropSubscriber(each.island);
+          changed(feed.origin);
+        }
+      }
     }
   }
 

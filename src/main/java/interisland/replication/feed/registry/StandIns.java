@@ -158,6 +158,7 @@ public final class StandIns {
 
   private FeedSubscriber create(Feed feed, FeedSubscriber hub, String island) {
     FeedSubscriber.State state = new FeedSubscriber.State();
+    feed.mayHaveStandIns = true;
     state.suspended = true;
     state.patterns = hub.state.patterns;
     state.epoch = hub.state.epoch;
