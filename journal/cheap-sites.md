@@ -53,3 +53,20 @@ Planning visits every site in one task, so it is the next thing to cut for that 
 ## The independent check
 
 It killed a headquarters of 18 sites four times, within 2.5 s of a burst and of misses. Every site got every serial and answer. It did not try a relay with many neighbours.
+
+## The write-ahead file
+
+With 32 cores for its 77 processes, the script's two rows for a site's wait and for idle entries passed with no change: 1.28 and 0.88. So on four cores they did measure how the sites starve.
+One row still failed: 24 returns wrote 7.09 times what four did.
+
+The store's write-ahead file held every row in plain, as often as it was written, and each checkpoint copies that file whole. At 72 sites that is up to 8 MB, which falls in whichever step is under way. The failing step had about 6 MB too many, which fits, but that run's files were not watched.
+RocksDB now compresses that file with zstd. The next run, which differed in nothing else that a fleet does, gave 2.24 for that row and passed all eleven.
+
+| option | verdict |
+|---|---|
+| Compress the file | Taken. A start's reserve counts it twice, since the table that a start makes of it is packed less tightly. |
+| No write-ahead file, and a flush at each checkpoint | A later flush or compaction could enter the copy before its list of files is taken. |
+| Link the file in place of a copy | It must be closed first, so each checkpoint would add a table. |
+| Fewer entries for a return | The simulation shows about ten for each: silence ended, two for the directory, the site's packets and our acknowledgements. Joining them would save a quarter. |
+
+A site's idle bytes were 1.36 and 1.44 times, against a limit of 1.5. The simulation gives both sizes 470 bytes a minute. The difference is about one heartbeat, which may or may not fall in the script's minute.

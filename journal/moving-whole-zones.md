@@ -161,3 +161,35 @@ A restore of 100,000 zones took 1.9 times as long as `form`. It sorted them seve
 | AXFR out | A transfer takes 0.12 s. The script also counts the audit that a lone gateway makes after its start, 0.05 s for each. |
 | restore | Every subject visits each zone, on one thread. No visit is over a tenth of the time. |
 | dropping names | Each is a request, a reply and three reads of the store. A request to forget a whole subtree would need a change of the protocol. |
+
+## No index of expiries, and fewer passes over a delta
+
+These are from profiles and threads' timelines on busy cores, with 200,000 signed names. The table at the end has the idle machine's times.
+
+| cause | mend | seconds of CPU |
+|---|---|---|
+| Each signed name had a key for its expiry, and a re-signing moved them all. | Only an alarm reads it. That now reads the shards that changed since its last look, in the background, and only for own zones. | the state loop, 6.0 to 3.9; building the index takes about half |
+| A large delta was sorted, looked up and weighed record by record, and each record had its own copy of its name. | Name by name. The room for large names is not counted where the heap has no limit on them. | the background, 4.5 to 3.3 |
+| Checking a record copied its names and its signature, two or three times on the way in. | It steps over them. | not timed alone |
+| The first part waited while both background threads indexed and digested, and each later one for a turn on the state loop. | The two run one after the other, and a part is begun as the last one ends. | none. The first starts 0.6 s sooner; the rest was lost in the noise |
+
+**The wrong guess** had been that only the earliest expiry could replace the index, at the price of a scan of the whole zone after each renewal. A shard's version already says whether it needs one.
+
+| not built | why |
+|---|---|
+| Logging an AXFR's parts while it arrives | It would save about a second of three. Records that no TSIG has yet vouched for, and every retry of a bad zone, would reach the log. |
+| Reading a transfer without dnsjava | A quarter of a second on a thread that waits for the builder anyway, and it needs a TSIG check of our own. |
+| A write buffer of 32 MiB for the log | A re-signing writes 264 MB, 3.7 times Knot's. Of that, 65 MB are the log's tables and their twins, whose entries are dropped seconds later. Without them it would be 2.8 times, but every idle site would come to hold that memory twice. |
+
+The rest of those bytes are the log's write-ahead files (44), history and its twin (84), and the zone and its twin (63).
+
+### Dropping names
+
+A profile of 300,000 names found half of the holder's state loop in one seek. Each step looked for the first pin from the top of the subtree, across the tombstones of all earlier steps, so the time grew with the square. The pins of a step now go as one range.
+The order also logged each name and its zone in full, which a lone gateway writes more than four times. The names are now logged compressed, and [so is the store's write-ahead file](cheap-sites.md#the-write-ahead-file).
+
+A hundred bytes a name is out of reach while each name is a request, a reply and a row at each end. One request for a subtree would have to respect the names that a hub keeps for others, the proofs of awaited names, and uses that take a drop back. It was not built.
+
+### A restore
+
+Its profile is still flat: reading the replaced folder 21%, renewing the serials and histories 30%, listing the zones 14%, and collections 9% of the time. Nothing was changed.

@@ -26,8 +26,8 @@
 ///
 /// A whole zone whose SOA is signed also has an ordered index, in which a lookup finds the NSEC or
 /// NSEC3 record that covers a name. It is an immutable B+ tree on the heap, with a key for each
-/// such record, and one for each name's first signature to expire. The table's writer updates it
-/// with each entry, and a snapshot keeps its root. It is never stored.
+/// such record. The table's writer updates it with each entry, and a snapshot keeps its root. It is
+/// never stored.
 ///
 /// So the table is read once when a signed zone is loaded, or when a change first signs its SOA.
 ///

@@ -76,7 +76,7 @@
 /// - Over 64 MiB again: It checks its folder and rejoins.
 ///
 /// A node that starts must write before it answers. So a running gateway holds the room for that in
-/// the file `reserve`: 3 MiB, twice its stores' recent writes, and the history since its last
+/// the file `reserve`: 3 MiB, two to four times its stores' write-ahead files, and the history since its last
 /// checkpoint. A start that finds less than that free deletes the file. The gateway makes it again,
 /// as far as that leaves 64 MiB. The file system must support `fallocate`.
 ///
