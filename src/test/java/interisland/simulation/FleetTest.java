@@ -57,6 +57,22 @@ class FleetTest {
         .isLessThan(bytesOfAJoinUnderOwnSuffix(12, at, seed) + 50);
   }
 
+  /** So many are asked for room in several slices. */
+  @Test
+  void aLargeFleetKeepsUpWithAStreamOfUpdates() {
+    Fleet fleet = new Fleet(270, 10, 1);
+    fleet.world.run(20 * SECOND);
+    for (int i = 0; i < 40; i++) {
+      fleet.edit(fleet.leader(), Fleet.SHARED, 1);
+      fleet.world.run(50);
+    }
+    List<Site> fast = fleet.sites.stream().filter(at -> fleet.bitsPerSecond(at) > 10_000).toList();
+    assertThat(fleet.await(fast, fleet::isCurrent, HOUR).values())
+        .hasSameSizeAs(fast)
+        .allMatch(ms -> ms < 1500);
+    assertThat(fleet.await(fleet.sites, fleet::isCurrent, HOUR)).hasSameSizeAs(fleet.sites);
+  }
+
   private static long bytesOfAJoinUnderOwnSuffix(int sites, int at, int seed) {
     Fleet fleet = new Fleet(sites, 100, seed, Name.of("fleet."));
     fleet.world.run(20 * SECOND);

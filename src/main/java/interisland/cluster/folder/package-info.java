@@ -76,9 +76,9 @@
 /// - Over 64 MiB again: It checks its folder and rejoins.
 ///
 /// A node that starts must write before it answers. So a running gateway holds the room for that in
-/// the file `reserve`: 3 MiB, two to four times its stores' write-ahead files, and the history since its last
-/// checkpoint. A start that finds less than that free deletes the file. The gateway makes it again,
-/// as far as that leaves 64 MiB. The file system must support `fallocate`.
+/// the file `reserve`: 3 MiB, two to four times its stores' write-ahead files, and the history
+/// since its last checkpoint. A start that finds less than that free deletes the file. The gateway
+/// makes it again, as far as that leaves 64 MiB. The file system must support `fallocate`.
 ///
 /// RocksDB frees deleted rows only as more is written, and a nearly full node refuses writes. So
 /// such a node compacts its store and its log by itself, writes a checkpoint so that the last one's

@@ -183,11 +183,7 @@ public final class FeedSender {
       return;
     }
     List<FeedSubscriber> waiting = new ArrayList<>(subscribers);
-    waiting.removeIf(
-        subscriber ->
-            isPassedOver(subscriber)
-                || !lacksAny(feed, subscriber)
-                || (resting.contains(subscriber.pipeline) && !lacksList(feed, subscriber)));
+    waiting.removeIf(subscriber -> isPassedOver(subscriber) || !isDue(feed, subscriber));
     // The other subscribers wait for a message or an order, which wakes the feed. Our own feed is
     // visited in every turn.
     waiting.stream()
@@ -235,7 +231,7 @@ public final class FeedSender {
                             context, turnstile, alike.plan(), some, () -> pumpAfter(feed, some))
                         .start(feed, encodings));
       }
-      waiting.removeIf(subscriber -> !lacksAny(feed, subscriber));
+      waiting.removeIf(subscriber -> !isDue(feed, subscriber));
     }
   }
 
@@ -254,6 +250,11 @@ public final class FeedSender {
           Math.min(MAX_TURNS_PASSED_OVER, feed.subscribers.size() / (4 * MAX_ALIKE));
     }
     return room;
+  }
+
+  private boolean isDue(Feed feed, FeedSubscriber subscriber) {
+    return lacksAny(feed, subscriber)
+        && (!resting.contains(subscriber.pipeline) || lacksList(feed, subscriber));
   }
 
   private boolean lacksAny(Feed feed, FeedSubscriber subscriber) {
