@@ -58,7 +58,7 @@ final class Multicast {
       byte[] digest = correspondents.bodies.keep(body, apart.size());
       apart.forEach((to, head) -> mail.sendShare(to, channel, head, body, digest));
     } else {
-      apart.forEach((to, head) -> mail.send(to, channel, join(head, body)));
+      apart.forEach((to, head) -> mail.send(to, channel, join(head, body), false));
     }
     return together.isEmpty()
         ? List.of()

@@ -16,18 +16,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outgoing {
 
+  /** A reference's frame has these bytes in place of the fragment's, or none. */
+  private static final byte[] UPKEEP = {1};
+
   private Outgoing() {}
 
   /** {@code keyIds} names the keys that are in use now. */
   static byte[] reference(
-      String to, int keyIds, StreamFrame streamFrame, StreamFrame.Piece fragment) {
+      String to, int keyIds, StreamFrame streamFrame, StreamFrame.Piece fragment, boolean upkeep) {
     StreamFrame.Piece empty =
         new StreamFrame.Piece(
             fragment.renewed(),
             fragment.channel(),
             fragment.number(),
             fragment.last(),
-            new byte[0]);
+            upkeep ? UPKEEP : new byte[0]);
     byte[] head =
         new StreamFrame(streamFrame.epoch(), streamFrame.theirEpoch(), streamFrame.time(), empty)
             .toBytes();
@@ -80,11 +83,14 @@ final class Outgoing {
     boolean last = fragment.last() || offset + 1 == shared;
     var piece = new StreamFrame.Piece(fragment.renewed(), fragment.channel(), number, last, bytes);
     byte[] plain = frame.with(piece).toBytes();
+    boolean upkeep = Arrays.equals(fragment.bytes(), UPKEEP);
     return new Packet(
         topology.number(topology.self()),
         topology.number(to),
         StreamState.priority(fragment.channel()),
-        StreamState.isAwaited(fragment.channel()),
+        StreamState.isAwaited(fragment.channel()) && !upkeep,
+        upkeep,
+        0,
         0,
         topology.keyring().seal(to, StreamFrame.context(), plain));
   }

@@ -131,12 +131,12 @@ final class StreamState {
     unknownKeyListener = listener;
   }
 
-  void send(String to, Transport.Channel channel, byte[] message) {
+  void send(String to, Transport.Channel channel, byte[] message, boolean upkeep) {
     PeerStreams them = correspondents.change(to);
     List<byte[]> fragments =
         cut(MessageCheck.write(them, channel, message, new byte[0]), PIECE_BYTES);
     for (int i = 0; i < fragments.size(); i++) {
-      post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1));
+      post(them, append(them, channel, fragments.get(i), i == fragments.size() - 1), upkeep);
     }
   }
 
@@ -206,7 +206,7 @@ final class StreamState {
     }
     for (Ranges.Run run : them.on(channel).unacknowledged.within(from, end)) {
       for (long number = run.from(); number < run.to(); number++) {
-        post(them, unacknowledged(them, channel, number));
+        post(them, unacknowledged(them, channel, number), false);
       }
     }
   }
@@ -663,8 +663,8 @@ final class StreamState {
         body);
   }
 
-  private void post(PeerStreams them, StreamFrame.Piece fragment) {
-    post(them, priority(fragment.channel()), isAwaited(fragment.channel()), 0, fragment);
+  private void post(PeerStreams them, StreamFrame.Piece fragment, boolean upkeep) {
+    post(them, priority(fragment.channel()), upkeep, 0, fragment);
   }
 
   private boolean checkKey(PeerStreams them) {
@@ -680,7 +680,7 @@ final class StreamState {
   }
 
   private void post(
-      PeerStreams them, int priority, boolean awaited, long topic, StreamFrame.Body body) {
+      PeerStreams them, int priority, boolean upkeep, long topic, StreamFrame.Body body) {
     if (them.outdated && priority != ACK_PRIORITY) {
       them.owesAck = true;
       return;
@@ -693,13 +693,12 @@ final class StreamState {
     if (body instanceof StreamFrame.Piece fragment) {
       int keyIds = known.keyring().keyIds(them.island);
       byte[] reference =
-          Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment);
+          Outgoing.reference(them.island, keyIds, streamFrame(them, fragment), fragment, upkeep);
       offer.accept(lane, custody.addReferences(lane, reference, 1));
     } else {
       long self = known.number(known.self());
       Packet packet =
-          new Packet(
-              self, known.number(them.island), priority, awaited, topic, 0, seal(them, body));
+          new Packet(self, known.number(them.island), priority, false, topic, 0, seal(them, body));
       offer.accept(lane, custody.add(lane, packet));
     }
   }

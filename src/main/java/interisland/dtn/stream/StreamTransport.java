@@ -164,10 +164,15 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
 
   @Override
   public void send(String to, Channel channel, byte[] message) {
+    send(to, channel, message, false);
+  }
+
+  @Override
+  public void send(String to, Channel channel, byte[] message, boolean upkeep) {
     if (message.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
     }
-    mail.send(to, channel, message);
+    mail.send(to, channel, message, upkeep);
   }
 
   @Override

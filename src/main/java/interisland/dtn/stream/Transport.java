@@ -80,6 +80,14 @@ public interface Transport {
   void send(String to, Channel channel, byte[] message);
 
   /**
+   * The same. A long link sends <em>upkeep</em> with far less repair, so a loss can delay it by
+   * minutes. That ends as soon as any other message follows it on its channel.
+   */
+  default void send(String to, Channel channel, byte[] message, boolean upkeep) {
+    send(to, channel, message);
+  }
+
+  /**
    * Queues a message to each of these islands: its own head, and then the body, which crosses a
    * link once however many of them lie behind it. Only while a command is applied.
    *

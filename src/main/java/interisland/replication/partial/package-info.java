@@ -14,6 +14,9 @@
 /// from the last message that left nothing untold. The origin sends a heartbeat each minute of a
 /// contact, or sooner for a staleness bound under four minutes.
 ///
+/// Over a round trip of ten minutes or more, changes that no host waits for go as the transport's
+/// *upkeep*, unless some zone's bound is under eight hours. So do reports of which names are used.
+///
 /// # Names of signed zones
 ///
 /// The verdict on a name in a signed zone carries its signatures, and the NSEC or NSEC3 records

@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,9 @@ final class Island {
   private final Map<Stream, List<Integer>> wanted = new LinkedHashMap<>();
   private Keyring keyring;
   private @Nullable Gateway leader;
+
+  /** Which messages go as upkeep, by their numbers. */
+  IntPredicate isUpkeep = _ -> false;
 
   /** The one gateway that hears datagrams, where no ground station passes them to all. */
   @Nullable Gateway onlyListener;
@@ -281,7 +285,7 @@ final class Island {
         written.put(stream, write.number + 1);
         byte[] message = message(write.channel, write.number, write.size);
         if (write.to.size() == 1) {
-          transport.send(first, write.channel, message);
+          transport.send(first, write.channel, message, isUpkeep.test(write.number));
         } else {
           SortedMap<String, byte[]> heads = new TreeMap<>();
           write.to.forEach(to -> heads.put(to, Arrays.copyOf(message, HEAD_BYTES)));

@@ -19,8 +19,8 @@ class OutgoingTest {
     var fragment = new StreamFrame.Piece(false, Channel.DELTA, 0, true, new byte[] {7});
     var frame = new StreamFrame(1, 1, 0, fragment);
     int keyIds = topology.keyring().keyIds("b");
-    byte[] current = Outgoing.reference("b", keyIds, frame, fragment);
-    byte[] earlier = Outgoing.reference("b", keyIds + 1, frame, fragment);
+    byte[] current = Outgoing.reference("b", keyIds, frame, fragment, false);
+    byte[] earlier = Outgoing.reference("b", keyIds + 1, frame, fragment, false);
 
     assertThat(Outgoing.make(earlier, 0, true, store, topology)).isNull();
     assertThat(Outgoing.make(earlier, 0, false, store, topology)).isNotNull();

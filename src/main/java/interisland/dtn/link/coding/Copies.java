@@ -1,18 +1,25 @@
 package interisland.dtn.link.coding;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Sizes;
 import interisland.federation.plan.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The repair of packets that leave alone: each goes again as it is, at ages that grow by half,
  * until it is reported. So a fade delays it by at most half as long again as it lasts. Ages count
- * only time in contact. The schedules that were tried are in journal/lone-messages.md.
+ * only time in contact. The schedules that were tried are in journal/lone-messages.md. {@linkplain
+ * Packet#upkeep Upkeep} gets only four copies in a round trip: see journal/upkeep.md.
  */
 public final class Copies {
   /** The least time between two copies on a long hop. */
@@ -29,6 +36,18 @@ public final class Copies {
   /** Where no report can come, the packet's source answers for it after so many. */
   private static final int WITHOUT_A_WAY_BACK = 4;
 
+  /**
+   * After its first copy, upkeep's ages grow fourfold, with gaps of these parts of a round trip.
+   */
+  private static final double LEAST_UPKEEP_GAP = 1 / 12.0;
+
+  private static final double MOST_UPKEEP_GAP = 0.4;
+
+  private static final long LEAST_UPKEEP_TRIP_MS = 60_000;
+
+  /** Copies overtake all else, so more upkeep than this, or than its share, is coded as usual. */
+  private static final int MOST_UPKEEP_PACKETS = 256;
+
   private static final class Sent {
     final Frame.Lone frame;
     final long at;
@@ -38,6 +57,9 @@ public final class Copies {
     long dueAt;
     long lastAt;
 
+    /** The hop's round trip while the packet counts as upkeep, and otherwise 0. */
+    long upkeepTripMs;
+
     Sent(Frame.Lone frame, long at, long leastGapMs, boolean reportable) {
       this.frame = frame;
       this.at = at;
@@ -45,10 +67,25 @@ public final class Copies {
       this.leastGapMs = leastGapMs;
       this.reportable = reportable;
     }
+
+    /** The time from its last copy to its next. */
+    long gapMs() {
+      long ageMs = lastAt - at;
+      double upkeepMs =
+          Math.clamp(3.0 * ageMs, LEAST_UPKEEP_GAP * upkeepTripMs, MOST_UPKEEP_GAP * upkeepTripMs);
+      return Math.max(Math.max(leastGapMs, ageMs / 2), (long) upkeepMs);
+    }
   }
 
   private final LongPredicate unconfirmed;
   private final List<Sent> sent = new ArrayList<>();
+
+  /** By lane, the upkeep that nothing has followed yet. */
+  private final Map<CustodyQueue, List<Sent>> upkeep = new HashMap<>();
+
+  /** By lane, when the last packet left that was neither upkeep nor a pulse. */
+  private final Map<CustodyQueue, Long> followedAt = new HashMap<>();
+
   private long inContact;
   private long passedAt = Long.MAX_VALUE;
 
@@ -81,6 +118,39 @@ public final class Copies {
     sent.add(entry);
   }
 
+  /**
+   * Hears of each packet that leaves, and says whether it is to have only the copies of upkeep. Any
+   * other may have to wait for the lane's upkeep, which gets the usual copies from then on. For a
+   * round trip it may also wait for upkeep that it overtook, or that is sent again.
+   */
+  public boolean takesAsUpkeep(
+      Packet packet, CustodyQueue lane, Window window, long roundTripMs, long now) {
+    if (roundTripMs < LEAST_UPKEEP_TRIP_MS || packet.pulse()) {
+      return false;
+    }
+    if (!packet.upkeep()) {
+      followedAt.put(lane, now);
+      for (Sent entry : requireNonNullElse(upkeep.remove(lane), List.<Sent>of())) {
+        entry.upkeepTripMs = 0;
+        entry.dueAt = Math.min(entry.dueAt, entry.lastAt + entry.gapMs());
+      }
+      return false;
+    }
+    List<Sent> unfollowed = upkeep.computeIfAbsent(lane, _ -> new ArrayList<>());
+    unfollowed.removeIf(this::isSettled);
+    long bytes = unfollowed.stream().mapToLong(each -> each.frame.source().packet().length).sum();
+    Long followed = followedAt.get(lane);
+    return (followed == null || Math.abs(now - followed) > roundTripMs)
+        && unfollowed.size() < MOST_UPKEEP_PACKETS
+        && window.sendingMs(SHARE * bytes) < roundTripMs;
+  }
+
+  /** Has the packet that was just {@linkplain #add added} count as upkeep. */
+  public void lastIsUpkeep(CustodyQueue lane, long roundTripMs) {
+    sent.getLast().upkeepTripMs = roundTripMs;
+    requireNonNull(upkeep.get(lane)).add(sent.getLast());
+  }
+
   /** A copy that is due, which then counts as sent. */
   public Frame.@Nullable Lone next() {
     forgetSettled();
@@ -88,7 +158,7 @@ public final class Copies {
       if (entry.dueAt <= inContact) {
         entry.left--;
         entry.lastAt = inContact;
-        entry.dueAt = inContact + Math.max(entry.leastGapMs, (inContact - entry.at) / 2);
+        entry.dueAt = inContact + entry.gapMs();
         return entry.frame;
       }
     }
@@ -118,9 +188,11 @@ public final class Copies {
   }
 
   private void forgetSettled() {
-    sent.removeIf(
-        entry ->
-            entry.left == 0
-                || (entry.reportable && !unconfirmed.test(entry.frame.source().sequence())));
+    sent.removeIf(this::isSettled);
+  }
+
+  private boolean isSettled(Sent entry) {
+    return entry.left == 0
+        || (entry.reportable && !unconfirmed.test(entry.frame.source().sequence()));
   }
 }

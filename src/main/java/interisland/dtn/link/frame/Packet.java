@@ -11,6 +11,7 @@ import interisland.base.codec.ByteWriter;
  * @param destination a node number, or 0 if the contents are a {@link MulticastPacket}
  * @param priority from 0, which goes first, to {@link #LOWEST_PRIORITY}
  * @param awaited whether a host waits for it, which earns it more spare copies
+ * @param upkeep whether it can wait for minutes, until another packet follows it in its lane
  * @param topic 0 unless it is a <em>pulse</em>. The next pulse of its source, destination, priority
  *     and topic will do as well, so it needs no repair and may be replaced.
  * @param hops how many custodians have passed it on
@@ -20,6 +21,7 @@ public record Packet(
     long destination,
     int priority,
     boolean awaited,
+    boolean upkeep,
     long topic,
     int hops,
     byte[] sealed) {
@@ -46,12 +48,26 @@ public record Packet(
   private static final int AWAITED = 0x80;
   private static final int PULSE = 0x40;
 
+  /** Version 0.6 ignores this flag, and drops it from the packets that it passes on. */
+  private static final int UPKEEP = 0x20;
+
   /** The priority of the directory, whose messages are never awaited. */
   public static final int NOTICE_PRIORITY = 2;
 
   public Packet(
       long source, long destination, int priority, boolean awaited, int hops, byte[] sealed) {
     this(source, destination, priority, awaited, 0, hops, sealed);
+  }
+
+  public Packet(
+      long source,
+      long destination,
+      int priority,
+      boolean awaited,
+      long topic,
+      int hops,
+      byte[] sealed) {
+    this(source, destination, priority, awaited, false, topic, hops, sealed);
   }
 
   /** A packet for the directory of any party, a relay included. See {@code Notices}. */
@@ -82,6 +98,7 @@ public record Packet(
         destination,
         flags & LOWEST_PRIORITY,
         (flags & AWAITED) != 0,
+        (flags & UPKEEP) != 0,
         (flags & PULSE) != 0 ? in.varint() : 0,
         hops,
         in.raw(in.remaining()));
@@ -92,12 +109,12 @@ public record Packet(
         new ByteWriter()
             .varint(source)
             .varint(destination)
-            .u8(priority | (awaited ? AWAITED : 0) | (pulse() ? PULSE : 0))
+            .u8(priority | (awaited ? AWAITED : 0) | (upkeep ? UPKEEP : 0) | (pulse() ? PULSE : 0))
             .u8(hops);
     return (pulse() ? out.varint(topic) : out).raw(sealed).toBytes();
   }
 
   public Packet passedOn() {
-    return new Packet(source, destination, priority, awaited, topic, hops + 1, sealed);
+    return new Packet(source, destination, priority, awaited, upkeep, topic, hops + 1, sealed);
   }
 }

@@ -709,7 +709,10 @@ public final class HopSender implements OutboundSession.Outcomes {
           boolean lossy = !silent && timing.agents(now).hasAgents() && agentLoss.isLossy();
           return intoQueue(lane, index.getAsLong(), packet, lossy, now);
         }
-        if (leavesAlone(read, now)) {
+        boolean upkeep =
+            copies.takesAsUpkeep(read, lane, window, timing.roundTrip(), now)
+                && timing.answer(now).isPresent();
+        if (upkeep || leavesAlone(read, now)) {
           lastWasUncoded = false;
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(
@@ -717,6 +720,9 @@ public final class HopSender implements OutboundSession.Outcomes {
               window,
               firstCopyMs(timing) + timing.gatheringMs(read),
               timing.answer(now).isPresent());
+          if (upkeep) {
+            copies.lastIsUpkeep(lane, timing.roundTrip());
+          }
           return frame;
         }
         schedule.sent(1);

@@ -91,12 +91,19 @@ public final class Source {
 
   /** Sends requests or a receipt in the present term. */
   void send(Transport transport, Transport.Channel channel, byte[] message) {
+    send(transport, channel, message, false);
+  }
+
+  void send(Transport transport, Transport.Channel channel, byte[] message, boolean upkeep) {
     if (state.unused) {
       state.unused = false;
       save();
     }
     transport.send(
-        peer(), channel, Envelope.around(Envelope.Kind.ASKING, origin, state.term, message));
+        peer(),
+        channel,
+        Envelope.around(Envelope.Kind.ASKING, origin, state.term, message),
+        upkeep);
   }
 
   /** Tells the source of which shared zones every name is wanted. */

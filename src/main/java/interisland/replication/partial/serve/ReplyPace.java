@@ -27,6 +27,12 @@ final class ReplyPace {
   /** From this round trip on, a minute more is not noticed. */
   private static final long LONG_TRIP_MS = 10 * HEARTBEAT_MS;
 
+  /** With a shorter staleness bound, the delay that a lost reply of upkeep causes would show. */
+  private static final long UPKEEP_BOUND_MS = 8 * 3_600_000;
+
+  /** More changes than this are a backlog, which gets all the repair that the link can spare. */
+  private static final int UPKEEP_NAMES = 10_000;
+
   private final StateContext replica;
   private final Transport transport;
   private final LinkShare share;
@@ -82,6 +88,7 @@ final class ReplyPace {
     if (room <= 0) {
       return null;
     }
+    boolean upkeep = due > 0 && isUpkeep(subscriber, now);
     wroteNanos = replica.loop().nanos();
     dueAtLastWrite = due;
     caughtUp = false;
@@ -97,7 +104,7 @@ final class ReplyPace {
     }
     int maxBytes = (int) Math.min(room, ReplyWriter.MAX_BYTES);
     return new PartialCommand.Answer(
-        subscriber.key, maxBytes, heartbeat, transport.isRationed(subscriber.peer));
+        subscriber.key, maxBytes, heartbeat, transport.isRationed(subscriber.peer), upkeep);
   }
 
   /**
@@ -107,12 +114,24 @@ final class ReplyPace {
   private boolean mayAwaitHeartbeat(NameSubscriber subscriber, long now) {
     Zones zones = replica.zones().snapshot();
     return caughtUp
-        && subscriber.awaitedSeals.isEmpty()
         && !subscriber.hasBacklog()
+        && isUnawaited(subscriber, now)
         && subscriber.due.stream()
             .map(zones::get)
-            .allMatch(zone -> zone != null && Delegations.isResolvers(zone))
+            .allMatch(zone -> zone != null && Delegations.isResolvers(zone));
+  }
+
+  /** Whether no host waits for the changes, and they take many minutes to cross anyway. */
+  private boolean isUnawaited(NameSubscriber subscriber, long now) {
+    return subscriber.awaitedSeals.isEmpty()
         && transport.roundTrip(subscriber.peer, now).orElse(now) - now >= LONG_TRIP_MS;
+  }
+
+  private boolean isUpkeep(NameSubscriber subscriber, long now) {
+    return isUnawaited(subscriber, now)
+        && subscriber.shortestBoundMs() >= UPKEEP_BOUND_MS
+        && subscriber.due.stream().mapToLong(apex -> subscriber.served(apex).marked).sum()
+            <= UPKEEP_NAMES;
   }
 
   /** Whether changes wait by choice, which must not pass for a link that they outrun. */
