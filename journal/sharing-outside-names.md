@@ -40,5 +40,4 @@ The first guess was that the zone had been held back. Going through it anew when
 
 ## What is left
 
-After a change of source, the held names are asked for again, and so count as used once.
 An independent trial found that `names drop` counts a pushed name as dropped, though it stays.

@@ -32,6 +32,8 @@ A new leader takes names over 2,000 a tick, where it used to read them all in on
 
 Every new name counted as just used. Two million preloaded names would then have followed their TTLs for hours, ahead of the few thousand that hosts read. So a name that comes by an order, or along with another, begins idle. Its first use is reported within seconds, and causes a look.
 
+A name that was only asked for again, after a restore or a change of source, still counted as used. That would have put all two million on their TTLs for hours. It no longer does (`OutsideTest.askingForAHeldNameAgainIsNoUseOfIt`).
+
 `Usage` had four million bits. With 200,000 names used a day, collisions would have renewed five in six idle names before they expired. It now has 32 bits for each held name. Probes that no look awaits had queues without a bound, which now end at 10,000 names.
 
 ## The run

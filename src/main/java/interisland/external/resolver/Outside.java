@@ -228,7 +228,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       return false;
     }
     // A name that comes by an order, or along with another, is idle until a host reads it.
-    boolean used = turn != null && !turn.isOrdered();
+    boolean used = turn != null && turn.showsUse();
     zone.note(name, new Entry(0, false, rank, null, used ? replica.time() : 0, null));
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);

@@ -337,6 +337,21 @@ class OutsideTest {
   }
 
   @Test
+  void askingForAHeldNameAgainIsNoUseOfIt() {
+    open(APEX, 100, 2 * DAY_MS);
+    fetch(mars, "other.earth.");
+    passMinutes(600, mars);
+    dialer.requests.clear();
+
+    earth.replica.entry(earth.partials::restored);
+    mars.replica.entry(mars.partials::askAgain);
+    passMinutes(60, mars);
+
+    assertThat(mars.partials.requestsSent()).isEqualTo(2);
+    assertThat(looksAt("other.earth.")).isLessThan(2);
+  }
+
+  @Test
   void idleNamesStayFreshAndABrokenOneAmongThemRaisesNoAlarm() {
     open(APEX, 100, 2 * 3_600_000);
     fetch(mars, "www.earth.");

@@ -44,9 +44,9 @@ public record Turn(int level, int weight) {
     return new Turn(Math.max(0, level - bits(waiters / 2)), weight);
   }
 
-  /** Whether an operator has ordered the name. A host that awaits so many has a weight. */
-  public boolean isOrdered() {
-    return equals(ORDERED);
+  /** Whether a host needs the name. A host that awaits as many as an order has a weight. */
+  public boolean showsUse() {
+    return !equals(ORDERED) && !equals(LAST);
   }
 
   public Turn best(Turn other) {
