@@ -50,3 +50,16 @@ Earth's gateway peaked at 794 MiB, and Tharsis's at 579. All of 2,000 sampled an
 ## What a second reading found
 
 The table, the heaps, the stored counts and the taking over by a new leader were read for wrong dates and for state that differs after a restart. None was found. But the notes were freed only by a collection of the whole heap, which a gateway with a steady heap never starts. Each `resolver add`, or lead that was lost and won again, would have added 240 MB at two million names. A fetcher that ends with many names now asks for that collection.
+
+## With aliases and mail
+
+Addresses alone understate the memory, and bring no related names. The benchmark now lists 1.08 million hosts, aliases and mail domains, each with data of its own, which bring two million names. Knot plays the resolver. One run, of `bench/outside-names --link-rate 2e7` at 6dca467d with four types, on four cores that other work shared:
+
+| two million names | time | CPU at Earth; Tharsis | local lookups meanwhile: p99; over 50 ms | on the link, down; up |
+|---|---|---|---|---|
+| preloading and fetching | 21 minutes | 1,462 s; 415 s | 8.9 ms; none | 143 MB; 59 MB |
+| refreshing all, after 10,800 had changed | 9.5 minutes | 665 s; 29 s | 8.5 ms; none | 2.7 MB; 0.4 MB |
+
+Earth's gateway peaked at 928 MiB, and Tharsis's at 786. All that 4,000 sampled names bring was right and fresh. About 350 MiB of each is the same with no names, the zone's table takes about 170 bytes a name, and the leader's notes 120.
+
+By arithmetic, the default 14 types add 30 MiB, so the margin under 1 GiB is thin. Times of six bytes and smaller counters in the notes would save 28 MiB, and were not built. A restart or a change of leader was not run at this size.
