@@ -3,6 +3,7 @@ package interisland.simulation;
 import interisland.dns.Name;
 import interisland.external.resolver.OutsideCommand;
 import interisland.replication.partial.wire.Related;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
 import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
@@ -25,6 +26,8 @@ final class Mailing implements Story {
   private static final int TREE = 150;
   private static final List<String> JOB =
       List.of("mx", "_25._tcp.mx", "_dmarc.corp", "_outer", "_inner");
+
+  private static final List<String> PINNED = List.of("sos", "pager");
 
   private final SideZones zones;
   private final Requests requests;
@@ -85,7 +88,7 @@ final class Mailing implements Story {
   private Optional<String> owedToPins() {
     for (Site site : zones.world.sites()) {
       Machine machine = site.voters().getFirst();
-      for (String label : List.of("sos", "pager")) {
+      for (String label : PINNED) {
         if (machine.gateway().island().partials().pinnedNames() > 0
             && SideZones.lookUp(machine, name(label)).status() == Answer.Status.MISS) {
           return Optional.of(Invariant.PIN_STAYS + ": " + machine + " lacks " + name(label));
@@ -111,6 +114,7 @@ final class Mailing implements Story {
   }
 
   private void count() {
+    List<Requests.Sent> sent = requests.sentFor(apex);
     for (Site site : zones.world.sites()) {
       Set<Name> held = everHeld.computeIfAbsent(site, _ -> new HashSet<>());
       for (Machine machine : site.machines()) {
@@ -122,22 +126,35 @@ final class Mailing implements Story {
           onceWhole.add(site);
         }
       }
-      long allowed =
-          (requests.sentBy(site.name(), apex) + askedOfOwnCopy(site))
-                  * (1 + Related.DEFAULT_ALLOWANCE)
-              + requests.followedBy(site.name(), apex);
-      zones.referee.require(
-          held.size() <= allowed,
-          Invariant.RELATED_IS_BOUNDED,
-          () -> site.name() + " was sent " + held.size() + " names, and allowed " + allowed);
+      requireBounded(site, held, sent);
     }
   }
 
-  /** A hub that gives up a whole copy keeps what was asked of it, though no request has left. */
-  private long askedOfOwnCopy(Site site) {
-    return Stream.of("_1", "sos")
-        .filter(root -> onceWhole.contains(site) && requests.sentBy(site.name(), name(root)) == 0)
-        .count();
+  /**
+   * A request brings an allowance of names to its island, and to the hub that it is sent to. One
+   * that only asks again for a held name brings none.
+   */
+  private void requireBounded(Site site, Set<Name> held, List<Requests.Sent> sent) {
+    Set<Name> unasked = new HashSet<>(held);
+    // An island that gives up a whole copy keeps what its pin needs, before any request leaves.
+    long allowed = onceWhole.contains(site) ? PINNED.size() : 0;
+    for (Requests.Sent each : sent) {
+      boolean own = each.from().equals(site.name());
+      if (own) {
+        unasked.remove(each.name());
+      }
+      if (!own && each.to().equals(site.name())) {
+        allowed++;
+      }
+      if ((own || each.to().equals(site.name())) && !each.turn().equals(Turn.LAST)) {
+        allowed += Related.DEFAULT_ALLOWANCE;
+      }
+    }
+    long most = allowed;
+    zones.referee.require(
+        unasked.size() <= most,
+        Invariant.RELATED_IS_BOUNDED,
+        () -> site.name() + " was sent " + unasked.size() + " names unasked, and allowed " + most);
   }
 
   private String anyNode() {

@@ -79,6 +79,7 @@ final class Trial {
     referee = new Referee(world, log);
     histories = new Histories(world, layout, referee);
     requests = new Requests(world, layout.model, referee);
+    SourceChanges.watch(world, referee);
     faults = new Faults(this, seed);
     givenSerials = new GivenSerials(referee);
     histories.isAtCeilings = givenSerials::isAtCeilings;

@@ -20,17 +20,12 @@ public final class AnsweredNames {
     return (message[0] & 0xff) == LateReply.TAG;
   }
 
-  public static List<Name> askedIn(byte[] message) {
-    return namesIn(message, NameRequest.Kind.ASK);
-  }
-
-  public static List<Name> namesIn(byte[] message, NameRequest.Kind kind) {
+  public static List<NameRequest> asksIn(byte[] message) {
     if ((message[0] & 0xff) == Receipt.TAG || (message[0] & 0xff) == Wanting.TAG) {
       return List.of();
     }
     return NameRequest.Message.read(message).requests().stream()
-        .filter(request -> request.kind() == kind)
-        .map(NameRequest::name)
+        .filter(request -> request.kind() == NameRequest.Kind.ASK)
         .toList();
   }
 
