@@ -88,7 +88,7 @@ final class Outgoing {
         topology.number(topology.self()),
         topology.number(to),
         StreamState.priority(fragment.channel()),
-        StreamState.isAwaited(fragment.channel()) && !upkeep,
+        StreamState.isAwaited(fragment.channel()),
         upkeep,
         0,
         0,

@@ -64,17 +64,20 @@ class UpkeepTest {
   }
 
   @Test
-  void itIsRepairedAsUsualWhileAnAnswerIsUnderWay() {
+  void itIsRepairedAsUsualWhenItIsSentAgainAheadOfAnAnswer() {
     Island a = sender();
     Island b = new Island(space, "b");
-    a.isUpkeep = number -> number == 1;
-    a.write("b", Channel.REPLY, 1, 60);
-    space.run(10 * MINUTE);
-    space.fade(there, 20 * SECOND);
+    there.down = true;
+    a.write("b", Channel.REPLY, 2, 60);
+    assertThat(
+            space.runUntil(
+                () -> a.status().neighbours().stream().anyMatch(each -> each.resentPackets() > 0),
+                3 * HOUR))
+        .isTrue();
+    space.run(20 * SECOND);
+    there.down = false;
 
-    a.write("b", Channel.REPLY, 1, 60);
-
-    long within = LIGHT_MS + 30 * SECOND + SLACK_MS;
+    long within = LIGHT_MS + 20 * SECOND;
     assertThat(space.runUntil(() -> b.read("a", Channel.REPLY) == 2, within)).isTrue();
   }
 

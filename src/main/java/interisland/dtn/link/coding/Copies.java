@@ -1,7 +1,6 @@
 package interisland.dtn.link.coding;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.frame.Frame;
@@ -77,15 +76,27 @@ public final class Copies {
     }
   }
 
+  /** What has left a lane as upkeep, and the highest index and the last time of anything else. */
+  private static final class Upkeep {
+    final List<Sent> sent = new ArrayList<>();
+    long followedBy = -1;
+    long followedAt;
+
+    void follow(long index, long now) {
+      followedBy = Math.max(followedBy, index);
+      followedAt = now;
+      for (int i = sent.size() - 1; i >= 0 && sent.get(i).upkeepTripMs != 0; i--) {
+        Sent entry = sent.get(i);
+        entry.upkeepTripMs = 0;
+        entry.dueAt = Math.min(entry.dueAt, entry.lastAt + entry.gapMs());
+      }
+    }
+  }
+
   private final LongPredicate unconfirmed;
   private final List<Sent> sent = new ArrayList<>();
 
-  /** By lane, the upkeep that nothing has followed yet. */
-  private final Map<CustodyQueue, List<Sent>> upkeep = new HashMap<>();
-
-  /** By lane, when the last packet left that was neither upkeep nor a pulse. */
-  private final Map<CustodyQueue, Long> followedAt = new HashMap<>();
-
+  private final Map<CustodyQueue, Upkeep> upkeep = new HashMap<>();
   private long inContact;
   private long passedAt = Long.MAX_VALUE;
 
@@ -120,35 +131,32 @@ public final class Copies {
 
   /**
    * Hears of each packet that leaves, and says whether it is to have only the copies of upkeep. Any
-   * other may have to wait for the lane's upkeep, which gets the usual copies from then on. For a
-   * round trip it may also wait for upkeep that it overtook, or that is sent again.
+   * other may have to wait for the lane's earlier upkeep, which gets the usual copies from then on.
    */
   public boolean takesAsUpkeep(
-      Packet packet, CustodyQueue lane, Window window, long roundTripMs, long now) {
+      Packet packet, CustodyQueue lane, long index, Window window, long roundTripMs, long now) {
     if (roundTripMs < LEAST_UPKEEP_TRIP_MS || packet.pulse()) {
       return false;
     }
+    Upkeep its = upkeep.computeIfAbsent(lane, _ -> new Upkeep());
     if (!packet.upkeep()) {
-      followedAt.put(lane, now);
-      for (Sent entry : requireNonNullElse(upkeep.remove(lane), List.<Sent>of())) {
-        entry.upkeepTripMs = 0;
-        entry.dueAt = Math.min(entry.dueAt, entry.lastAt + entry.gapMs());
-      }
+      its.follow(index, now);
       return false;
     }
-    List<Sent> unfollowed = upkeep.computeIfAbsent(lane, _ -> new ArrayList<>());
-    unfollowed.removeIf(this::isSettled);
-    long bytes = unfollowed.stream().mapToLong(each -> each.frame.source().packet().length).sum();
-    Long followed = followedAt.get(lane);
-    return (followed == null || Math.abs(now - followed) > roundTripMs)
-        && unfollowed.size() < MOST_UPKEEP_PACKETS
+    its.sent.removeIf(this::isSettled);
+    long bytes = its.sent.stream().mapToLong(each -> each.frame.source().packet().length).sum();
+    // Past its first hop, a packet may have been overtaken by one that waits for it.
+    boolean overtaken = packet.hops() > 0 && Math.abs(now - its.followedAt) <= roundTripMs;
+    return index > its.followedBy
+        && !overtaken
+        && its.sent.size() < MOST_UPKEEP_PACKETS
         && window.sendingMs(SHARE * bytes) < roundTripMs;
   }
 
   /** Has the packet that was just {@linkplain #add added} count as upkeep. */
   public void lastIsUpkeep(CustodyQueue lane, long roundTripMs) {
     sent.getLast().upkeepTripMs = roundTripMs;
-    requireNonNull(upkeep.get(lane)).add(sent.getLast());
+    requireNonNull(upkeep.get(lane)).sent.add(sent.getLast());
   }
 
   /** A copy that is due, which then counts as sent. */

@@ -17,8 +17,7 @@
 /// **Upkeep.** On a hop with a round trip of a minute or more, a packet of upkeep counts as lone,
 /// up to 256 of them and a 200th of the link. Its copies leave after 1 s, and then at about a
 /// twelfth, a third and three quarters of the round trip. Any other packet in its lane gives it the
-/// usual copies, and for a round trip afterwards that lane has no upkeep. So nothing that a host
-/// awaits is slowed.
+/// usual copies. So nothing that a host awaits is slowed.
 ///
 /// A link that loses a fixed count of datagrams, however far apart they are, can take every copy.
 /// That costs a round trip or more. **A backlog** has no repair among its packets, so on a clean

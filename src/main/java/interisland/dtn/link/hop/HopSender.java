@@ -710,7 +710,7 @@ public final class HopSender implements OutboundSession.Outcomes {
           return intoQueue(lane, index.getAsLong(), packet, lossy, now);
         }
         boolean upkeep =
-            copies.takesAsUpkeep(read, lane, window, timing.roundTrip(), now)
+            copies.takesAsUpkeep(read, lane, index.getAsLong(), window, timing.roundTrip(), now)
                 && timing.answer(now).isPresent();
         if (upkeep || leavesAlone(read, now)) {
           lastWasUncoded = false;
