@@ -80,5 +80,5 @@ At 74f1fee5, which has the same product, all 220 scripts of `checks/mended` pass
 | `SearchListsTest`, in one case | the wildcard is back within 60 s, in place of 5 | it is withheld for as many tries as the shorter name failed |
 | `overload_makes_every_ticket_late` | finds the capacity from two addresses | refusals had counted as capacity. A lower capacity makes it easier |
 | `late_member_is_no_spare` | has an easier control | a new folder now waits for every member |
-| `Mailing`, `Requests` | allow a hub the names that it follows, and a request in each term | hubs answer. Nothing bounds the number of terms |
+| `Mailing`, `Requests` | allow a hub the names that it follows, and a request in each term | hubs answer. Both are [strict again](hubs-answer.md#two-checks-made-strict) |
 | `UnknownSitesTest`, in one case | no longer publishes without `--no-wait` | a restored headquarters awaits every site |

@@ -75,3 +75,9 @@ A hub's reply states one age for all of an origin's zones, that of the oldest. T
 | Seal the zones with a bound of up to ten minutes at each heartbeat. | Chosen. Only those cost anything, about 100 bytes a beat on the near link. |
 
 `HubAnswersTest.aZoneWithAShortBoundIsNotAgedByAnother` has both mixes. The older test now allows 5 s beyond the oldest zone.
+
+## Two checks made strict
+
+With hubs, the simulation allowed a request in each term, and nothing bounded the terms. `SourceChanges` now watches each island's sources. An island may return to a hub within an hour once, and once more for each of its own restores or plans. A bound on the count of terms alone was dropped, since seeds skip days, which would allow hundreds.
+
+`Mailing` had allowed every island a name for each that it followed, and 65 for every request, even one that only asked again for a held name. It now counts the names that an island never asked for. It allows 64 for each request that carries an allowance, and that the island sent or took as a hub. Forty seeds with that story passed both checks.

@@ -21,7 +21,7 @@ The guess had been that changes cost most. Nearly half was the hourly reports of
 | A section refers back to the endings and records that it repeats. | A changed address takes 16 bytes in `PackedRepliesTest`, and took over 50. Most of that was the list of fetched types. |
 | Over a round trip of ten minutes or more, a resolver's changes wait for the heartbeat, unless a host waits. | Twenty messages become at most four in `OutsideTest`. The benchmark's fast clock hides most of this gain. |
 
-Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs, on seed 11, it is 0.72 MB at scale 1 and 1.66 MB at scale 3. So it grows by 0.47 MB with each unit. **That misses the aim** of 0.24 MB, which is 1% of the link at full size.
+Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs, on seed 11, it is 0.72 MB at scale 1 and 1.66 MB at scale 3. So it grew by 0.47 MB with each unit, where the aim is 0.24 MB, or 1% of the link at full size.
 
 **What went wrong.** Changes that waited for the heartbeat looked like a zone that outruns its link, so the origin swept it, and sent every held name every few seconds. The test counted 13 messages for 4 commands. `SweepPace` now does not look while changes wait by choice.
 
@@ -32,7 +32,23 @@ Together they took a day's upkeep from 9.7 MB to 3.5 MB without hubs. With hubs,
 | Compress replies with zstd. | Commands write them, and gateways with two versions of the library would differ. |
 | Name a changed item by its tag. | It would save ten bytes more. But the asker may have the name only in a staged section, and a wrong guess costs a whole resend. |
 | Report only names that have been seen to change. | A steady name's first change would come up to twelve hours late. |
-| Less repair for what no host waits for. | This is the factor of twenty that is left. But changes share an ordered stream with answers, so a lost change holds up the next answer, and a cut would cost it a round trip. Upkeep would need a stream of its own, with seals that span both. |
+
+## Less repair for what no host waits for
+
+The messages of a contact, logged again, came to 54 kB down and 9 kB up at scale 1, and to 90 kB and 35 kB at scale 3. So they grow by 31 kB a unit, and the link multiplied that by fifteen. A small message is copied up to 19 times. Five packets together are coded, and get spare repair of some 25 times their size.
+
+| option | verdict |
+|---|---|
+| A stream of its own for changes. | It does not help. All held names of a zone share one serial, so an answer waits for the earlier changes whichever stream they are on. |
+| Reports of use as pulses, with no repair. | A pulse replaces the last, and a report is many. And they were only a quarter of the bytes. |
+| One code over the lone messages of a round trip. | By arithmetic five times the bytes, like the next, but with a new schedule for every flow. |
+| Fewer copies, until a packet follows that a host may wait for. | Chosen. |
+
+A packet of *upkeep* is sent at once, after a second, and at about a twelfth, a third and three quarters of the round trip. So one loss costs a second, as before, and a cut costs up to 0.4 of a round trip beyond its length, where it cost up to a third. A fade of some seconds now costs such a change a few minutes. When any other packet leaves its lane, it gets the usual copies, and one at once. `UpkeepTest` has each case.
+
+**Wrong guesses.** The first build marked changes only if the origin had caught up, and treated nothing as upkeep for a round trip after any other packet. One message in eight broke that, and upkeep hardly fell. With only the second rule left, growth was still 0.46 MB: an answer that was sent again as the contact opened gave the morning's changes 657 kB of spare repair. But only an earlier packet can hold an answer up, so the sender now compares their places in the lane. A relay cannot, and keeps the rule of the round trip.
+
+**What it does not gain.** At an island whose hosts miss every few seconds, an answer follows each change, which then costs what it did. The gain is for quiet islands and quiet hours, which is also what the benchmark measures.
 
 ## Seeds that stay stale
 

@@ -25,6 +25,10 @@ public final class MemoryTransport implements Transport {
   /** The islands that can write to each other. */
   public static final class Network {
     public final List<StreamMessage> sent = new ArrayList<>();
+
+    /** Those of the messages that were sent as upkeep. */
+    public final List<StreamMessage> upkeep = new ArrayList<>();
+
     public long delayMs = 50;
 
     /** Whether an unreadable message is discarded, as the real post does, or fails the test. */
@@ -133,6 +137,14 @@ public final class MemoryTransport implements Transport {
   @Override
   public void listen(Channel channel, Reader reader) {
     readers.put(channel, reader);
+  }
+
+  @Override
+  public void send(String to, Channel channel, byte[] bytes, boolean upkeep) {
+    send(to, channel, bytes);
+    if (upkeep) {
+      network.upkeep.add(network.sent.getLast());
+    }
   }
 
   @Override

@@ -30,7 +30,7 @@ class UpkeepTest {
     space.run(3 * HOUR);
 
     assertThat(b.read("a", Channel.REPLY)).isOne();
-    assertThat(there.bytes).isBetween(packets * 5 * 1300L, packets * 5 * 1500L + 2000);
+    assertThat(there.bytes).isBetween(5L * packets * 1300, 5L * packets * 1500 + 2000);
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.origin.zones.OwnZones;
+import interisland.replication.partial.AnsweredNames;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Turn;
@@ -278,6 +279,7 @@ class OutsideTest {
             .filter(sent -> sent.from().equals("mars"))
             .mapToInt(sent -> sent.bytes().length)
             .sum();
+    assertThat(world.network.upkeep.isEmpty()).isEqualTo(earlier);
     assertThat(bytes).isBetween(earlier ? 1500 : 200, earlier ? 2000 : 350);
   }
 
@@ -300,6 +302,25 @@ class OutsideTest {
         .hasSizeBetween(delayMs > 50 ? 1 : 20, delayMs > 50 ? 4 : 25);
     world.scheduler.runFor(delayMs);
     assertThat(names).allMatch(name -> mars.records(name).size() == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, 48, true", "600000, 7, false", "50, 48, false"})
+  void onlyChangesThatNobodyAwaitsGoAsUpkeep(int delayMs, int boundHours, boolean upkeep) {
+    open(APEX, 100, boundHours * 3_600_000L);
+    fetch(mars, "other.earth.");
+    world.network.delayMs = delayMs;
+    publish("other.earth. 5 IN A 10.0.0.9", "www.earth. 5 IN A 10.0.0.1");
+    world.scheduler.runFor(125_000);
+    assertThat(world.network.upkeep.isEmpty()).isEqualTo(!upkeep);
+
+    String ticket = mars.ask("www.earth.");
+    assertThat(world.scheduler.runUntil(() -> mars.isAnswered(ticket), 3L * delayMs + 5000))
+        .isTrue();
+
+    assertThat(world.network.upkeep)
+        .allMatch(sent -> sent.channel() == Transport.Channel.REPLY)
+        .allMatch(sent -> AnsweredNames.in(sent.bytes(), false).isEmpty());
   }
 
   private long looksAt(String name) {
