@@ -18,7 +18,16 @@ The timer keeps one file for each day of the week, so the disk's use is bounded.
 
 ## The trial
 
-`packaging/debian/trial FILE.deb` installs the package over a gateway of 0.6, in private copies of the machine's folders. It runs the units' commands as their user, but without systemd, so the timer and the units' sandboxes are not tried.
+`packaging/debian/trial FILE.deb` works in private copies of the machine's folders. It runs the units' commands as their user, but without systemd, so the timer and the units' sandboxes are not tried. It takes eight minutes, so CI does not run it.
+
+| step | result |
+|---|---|
+| install over a running island of 0.6, of one gateway, and restart | it switched by itself, and kept the update that 0.6 had saved |
+| the timer's command | a sound backup |
+| the worst day at its full size, from `/opt/interisland`, with the leader killed | current 48 s after first light, at 2 Mbit/s. None of 329,870 lookups was wrong or unanswered, and none of 4,128 tickets was bad. Nothing was built |
+| purge | the program went, and the keys, data and backups stayed |
+
+That day ran once, with all of its processes on four shared cores, and at 5,000 lookups a second and not 20,000. Its generator fell behind, so it says nothing of latency.
 
 ## Its size
 
