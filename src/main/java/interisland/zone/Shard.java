@@ -301,10 +301,15 @@ final class Shard {
     return word & offsetMask;
   }
 
+  /** An address in one of the cache lines that an entry lies in, counted from its version's. */
+  long lineAddress(int offset, int line) {
+    return address + Math.min(offset - VERSION_BACK + line * CACHE_LINE_BYTES, capacity - 1);
+  }
+
   /**
    * An address in the cache line after the one in which an entry starts, where most entries end.
    */
-  long nextLineAddress(int offset) {
+  private long nextLineAddress(int offset) {
     return address + Math.min(offset + 60, capacity - 1);
   }
 
@@ -319,10 +324,9 @@ final class Shard {
     into[at++] = nextLineAddress(end);
     for (int slot = home(hash, slots), word; (word = word(slot)) != 0; slot = next(slot)) {
       if ((word & mask) == wanted && at < from + MAX_LINES) {
-        int start = (word & offsetMask) - VERSION_BACK;
-        into[at++] = address + start;
-        into[at++] = address + Math.min(start + CACHE_LINE_BYTES, capacity - 1);
-        into[at++] = address + Math.min(start + 2 * CACHE_LINE_BYTES, capacity - 1);
+        into[at++] = lineAddress(word & offsetMask, 0);
+        into[at++] = lineAddress(word & offsetMask, 1);
+        into[at++] = lineAddress(word & offsetMask, 2);
       }
     }
     return at;

@@ -64,6 +64,12 @@ public final class Usage implements Uses {
     note(hash, true);
   }
 
+  @Override
+  public long touch(long hash, boolean whole) {
+    Marks current = marks;
+    return current.recent[current.index(hash, whole) >>> 6];
+  }
+
   private void note(long hash, boolean whole) {
     Marks current = marks;
     int index = current.index(hash, whole);

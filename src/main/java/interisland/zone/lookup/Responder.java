@@ -94,6 +94,7 @@ public final class Responder {
       }
     }
     prefetcher.fetch();
+    walk.touchMarks(batch, count);
     if (proving) {
       if (proofPrefetcher == null) {
         proofPrefetcher = new ProofPrefetcher(prefetcher);

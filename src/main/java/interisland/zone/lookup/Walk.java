@@ -59,6 +59,10 @@ final class Walk {
   /** The replica on whose behalf a built-in zone has denied the last name, if one has. */
   private @Nullable Zone stoodInFor;
 
+  /** Keeps the compiler from dropping the reads that fetch memory. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   private long staleAgeMs;
   private long now;
   private int maxReplyBytes;
@@ -96,6 +100,16 @@ final class Walk {
   /** Offers a record of a proof that has been found ahead of time. It is used only if it fits. */
   void offer(ProofOwner proof) {
     prefetched = proof;
+  }
+
+  /** Fetches the marks of use that these queries will set. Their zones must be known. */
+  void touchMarks(Query[] batch, int queries) {
+    long sum = 0;
+    for (int i = 0; i < queries; i++) {
+      Zone zone = batch[i].zone;
+      sum += used.touch(batch[i].hash, zone != null && zone.whole());
+    }
+    touched = sum;
   }
 
   /** Sets the name to look up. The zone around it may be given, to save finding that again. */
