@@ -50,6 +50,8 @@ public final class Rush implements AutoCloseable {
 
   // The thread owns these.
   private final Map<Integer, Ranked> ranked = new HashMap<>();
+  private Lag lag = new Lag(() -> 0, () -> 0);
+  private long lagMs;
   private List<Integer> workers = List.of();
   private long userTicks;
   private long systemTicks;
@@ -67,8 +69,9 @@ public final class Rush implements AutoCloseable {
    *
    * @param level whether the gateway has no catching up to do. Any thread may call it.
    */
-  public void start(BooleanSupplier level) {
+  public void start(BooleanSupplier level, Lag lag) {
     this.level = level;
+    this.lag = lag;
     thread.start();
   }
 
@@ -100,6 +103,7 @@ public final class Rush implements AutoCloseable {
           list(mayRank);
         }
         judgeWorkers();
+        lagMs = LOOK_MS * lag.look();
         ranked.entrySet().removeIf(each -> !rank(each.getKey(), each.getValue()));
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_MS));
       }
@@ -170,7 +174,8 @@ public final class Rush implements AutoCloseable {
     Optional<OwnThread> seen = OwnThread.read(id);
     if (seen.isPresent()) {
       each.busyMs = seen.get().runnable() ? each.busyMs + LOOK_MS : 0;
-      ThreadPriority wanted = each.rank.priority(each.busyMs, cold);
+      long waitedMs = each.rank == RushRank.STATE ? lagMs : each.busyMs;
+      ThreadPriority wanted = each.rank.priority(waitedMs, cold);
       if (wanted != each.priority) {
         each.priority = wanted;
         wanted.grant(id);

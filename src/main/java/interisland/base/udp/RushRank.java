@@ -15,8 +15,13 @@ enum RushRank {
   TICKETS(WRITES, LOOKUPS, 0, "tickets", "peer-in", "fence"),
   SENDERS(ORDINARY, LOOKUPS, 0, "peer-out"),
 
-  /** The drain and updates can wait for a moment. */
-  STATE(WRITES, ORDINARY, 800, "state", "link", "exchange"),
+  /**
+   * The drain and updates can wait for a moment. A drain gives the loop no rest, so its patience is
+   * with its {@link Lag}. The leader proposes no more of a drain than it can apply.
+   */
+  STATE(WRITES, ORDINARY, 800, "state"),
+
+  FEEDERS(WRITES, ORDINARY, 800, "link", "exchange"),
 
   /** These can wait for much longer. */
   UPKEEP(ORDINARY, SPARE, 10_000, "checkpoint", "background", "rocksdb", "warm-up"),

@@ -72,12 +72,12 @@ public final class ClusterNode implements ReplicatedLog {
             new Proposer.Progress() {
               @Override
               public long committed() {
-                return started().applier().committed();
+                return ClusterNode.this.committed();
               }
 
               @Override
               public long applied() {
-                return started().applier().applied();
+                return ClusterNode.this.applied();
               }
 
               @Override
@@ -282,6 +282,16 @@ public final class ClusterNode implements ReplicatedLog {
 
   public ClusterStatus status() {
     return started().status();
+  }
+
+  /** As in {@link #status}, but of this moment. Any thread may call. */
+  public long committed() {
+    return started().applier().committed();
+  }
+
+  /** As {@link #committed}. */
+  public long applied() {
+    return started().applier().applied();
   }
 
   /** While it stands aside, the node hands the lead to any peer that is ready for it. */

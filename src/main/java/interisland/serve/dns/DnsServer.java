@@ -1,5 +1,6 @@
 package interisland.serve.dns;
 
+import interisland.base.udp.Lag;
 import interisland.base.udp.SharedPort;
 import interisland.base.udp.XdpPort;
 import interisland.cluster.fence.Fence;
@@ -88,9 +89,9 @@ public final class DnsServer implements AutoCloseable {
    * From now on, the process's other threads give way to a rush of lookups. They do not while the
    * gateway starts or catches up, as its lookups then wait for those very threads.
    */
-  public void putLookupsFirst(Fence fence) {
+  public void putLookupsFirst(Fence fence, Lag lag) {
     long startedAt = System.nanoTime() + STARTING_NANOS;
-    crew.rush.start(() -> System.nanoTime() - startedAt > 0 && fence.mayAnswer());
+    crew.rush.start(() -> System.nanoTime() - startedAt > 0 && fence.mayAnswer(), lag);
   }
 
   /** Call it about once a second. */
