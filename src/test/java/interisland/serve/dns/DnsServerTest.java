@@ -122,7 +122,8 @@ class DnsServerTest {
       SocketIsland.Node behind = island.nodes.getFirst();
       behind.loop.execute(resumed::join);
       try (DatagramSocket client = DnsClient.udp(behind.address())) {
-        for (int i = 0; i < 4 * PassingRoom.MOST; i++) {
+        // A stall brings in the second worker. Both rooms and the waiters then hold four of these.
+        for (int i = 0; i < 5 * PassingRoom.MOST; i++) {
           DnsClient.send(client, SOA);
           Thread.sleep(i % 32 == 0 ? 1 : 0);
         }
