@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,16 +21,18 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class RushTest {
   private final Rush rush = new Rush("worker-");
+  private final AtomicLong committed = new AtomicLong();
   private volatile boolean rushing = true;
   private volatile boolean level = true;
   private volatile boolean working;
+  private volatile boolean stuck;
   private volatile boolean ended;
   private int lookupsEachLook;
 
   @BeforeEach
   void start() throws Exception {
     assumeTrue(niceness(thread("probe", ThreadPriority.LOOKUPS, false)) == -10, "not permitted");
-    rush.start(() -> level);
+    rush.start(() -> level, new Lag(committed::incrementAndGet, this::applied));
   }
 
   @AfterEach
@@ -70,11 +73,30 @@ class RushTest {
     int state = thread("state", ThreadPriority.WRITES, true);
     awaitNiceness(state, 0);
 
-    working = true;
+    stuck = true;
     awaitNiceness(state, -5);
 
-    working = false;
+    stuck = false;
     awaitNiceness(state, 0);
+  }
+
+  @Test
+  void aLinkThatGetsNoRestHasItsPriorityBackButNotAStateLoopThatKeepsUp() throws Exception {
+    int state = thread("state", ThreadPriority.WRITES, true);
+    int link = thread("link", ThreadPriority.WRITES, true);
+    working = true;
+    awaitNiceness(state, 0);
+    awaitNiceness(link, 0);
+
+    awaitNiceness(link, -5);
+    assertThat(niceness(state)).isZero();
+
+    working = false;
+    awaitNiceness(link, 0);
+  }
+
+  private long applied() {
+    return stuck ? 0 : committed.get();
   }
 
   @Test
