@@ -25,6 +25,9 @@ public final class UdpSocket {
    */
   static final int BUFFER_BYTES = 3 << 20;
 
+  /** The bytes that Linux counts against a socket's buffer. */
+  private static final int SMALL_DATAGRAM_CHARGE = 832;
+
   private static final int USUAL_DATAGRAM_BYTES = 2048;
 
   final int descriptor;
@@ -88,6 +91,22 @@ public final class UdpSocket {
 
   public InetSocketAddress address() {
     return address;
+  }
+
+  /** About how many small datagrams may wait here. Linux's settings bound that. */
+  public int roomForDatagrams() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment bytes = arena.allocate(JAVA_INT);
+      MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
+      Linux.call(
+          "getsockopt",
+          descriptor,
+          Linux.SOL_SOCKET,
+          Linux.SO_RCVBUF,
+          bytes.address(),
+          length.address());
+      return bytes.get(JAVA_INT, 0) / SMALL_DATAGRAM_CHARGE;
+    }
   }
 
   /** Adds whatever has arrived to a batch that is not full. */

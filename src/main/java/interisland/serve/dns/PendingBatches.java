@@ -32,6 +32,8 @@ final class PendingBatches<B> {
   /** The views of the first few batches, whose reads have settled. */
   private final List<@Nullable View> settled = new ArrayList<>();
 
+  private int added;
+
   PendingBatches(Fence fence, FenceNetwork socket, Exit<B> exit) {
     this.rounds = fence.newRounds(socket, this::settle);
     this.fence = fence;
@@ -52,8 +54,22 @@ final class PendingBatches<B> {
   }
 
   void enter(B batch, long now) {
+    add(batch);
+    startRound(now);
+  }
+
+  /** Takes a batch that shares the next {@link #startRound}, which must come before a release. */
+  void add(B batch) {
     begun.add(batch);
-    rounds.begin(now);
+    added++;
+  }
+
+  void startRound(long now) {
+    int reads = added;
+    added = 0;
+    if (reads > 0) {
+      rounds.begin(reads, now);
+    }
   }
 
   /** Retries what is overdue, and lets out every batch that need wait no longer. */

@@ -10,6 +10,8 @@ import java.util.concurrent.locks.LockSupport;
  * fence covers more queries, and the others sleep until its batches grow large. Any may call.
  */
 final class WorkerScaler {
+  static final int LARGE_BATCH = 192;
+
   static final long LINGER_NANOS = 100_000_000;
 
   /** The backlog of a stall clears sooner, and other ranks would only prolong its storm. */
@@ -27,7 +29,7 @@ final class WorkerScaler {
   /** Hears of each batch that a worker takes. */
   void took(int queries, long now) {
     rush.count(queries);
-    if (queries >= WorkerPace.ENOUGH_QUERIES) {
+    if (queries >= LARGE_BATCH) {
       if (now - neededUntil >= 0) {
         neededSince = now;
       }

@@ -42,7 +42,7 @@ class RetryStormTest {
   private final UdpSocket unused =
       UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), false);
   private final Shedding shedding = new Shedding(unused);
-  private final WorkerPace pace = new WorkerPace(0);
+  private final WorkerPace pace = new WorkerPace(Shedding.BURST_QUERIES, 0);
   private final Random random = new Random(1);
   private final Deque<Query> socket = new ArrayDeque<>();
   private final Deque<Query> timers = new ArrayDeque<>();
@@ -139,18 +139,26 @@ class RetryStormTest {
         || shedding.nanosToGather(pace.nanosToGather(now, gather), now - admittedAt) > 0) {
       return 0;
     }
-    List<Query> queries = new ArrayList<>();
-    while (queries.size() < UdpWorker.BATCH_SLOTS && !socket.isEmpty()) {
-      queries.add(socket.remove());
-    }
-    boolean full = queries.size() == UdpWorker.BATCH_SLOTS;
-    long age = now - queries.getLast().sent();
-    pace.took(queries.size(), full, age, now);
-    if (!shedding.drops(queries.size(), full, age, now)) {
-      lobby.add(new Batch(queries, now));
-      admittedAt = now;
-    }
-    return READING * queries.size();
+    int taken = 0;
+    long age;
+    boolean full;
+    do {
+      List<Query> queries = new ArrayList<>();
+      while (queries.size() < UdpWorker.BATCH_SLOTS && !socket.isEmpty()) {
+        queries.add(socket.remove());
+      }
+      full = queries.size() == UdpWorker.BATCH_SLOTS;
+      age = queries.isEmpty() ? 0 : now - queries.getLast().sent();
+      taken += queries.size();
+      if (!shedding.drops(queries.size(), full, age, now) && !queries.isEmpty()) {
+        lobby.add(new Batch(queries, now));
+        admittedAt = now;
+      }
+    } while (full
+        && taken < shedding.mostQueriesARound()
+        && lobby.size() < shedding.mostWaitingBatches());
+    pace.took(taken, full, age, now);
+    return READING * taken;
   }
 
   private long answer(long round, long answering) {

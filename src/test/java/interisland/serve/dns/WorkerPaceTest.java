@@ -10,17 +10,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WorkerPaceTest {
   private static final long SECOND = 1_000_000_000;
   private static final long ROUND = 200_000;
-  private static final int SLOTS = 256;
+  private static final int SLOTS = 2 * UdpWorker.BATCH_SLOTS;
 
-  private final WorkerPace pace = new WorkerPace(0);
+  private WorkerPace pace = new WorkerPace(Shedding.BURST_QUERIES, 0);
   private final Random random = new Random(1);
   private long now;
 
   @ParameterizedTest
-  @CsvSource({"3000, 400", "10000, 270", "100000, 650"})
+  @CsvSource({"3000, 400", "10000, 270", "100000, 325"})
   void independentClientsShareFewRounds(int rate, int mostRounds) {
     assertThat(roundsInASecondAt(rate))
         .isBetween((int) (SECOND / WorkerPace.MAX_GAP_NANOS), mostRounds);
+  }
+
+  @Test
+  void aSmallSocketIsEmptiedBeforeItIsHalfFull() {
+    pace = new WorkerPace(512, 0);
+    assertThat(roundsInASecondAt(100_000)).isBetween(100_000 / 256, 650);
   }
 
   @ParameterizedTest
