@@ -162,6 +162,11 @@ class Tally:
             "worst_window_late_percent": round(
                 max(100 * window.late / max(1, window.sent) for window in windows), 2
             ),
+            "late_seconds": {
+                number: round(100 * each.late / each.sent)
+                for number, second in enumerate(seconds, self.warm_up_s)
+                if (each := Latencies([second])).late > LATE_SHARE * each.sent
+            },
             "worst_window_p99_ms": max(window.quantile_ms(0.99) for window in windows),
             "p50_ms": whole.quantile_ms(0.5),
             "p99_ms": whole.quantile_ms(0.99),
