@@ -2,6 +2,7 @@ package interisland.base.udp;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,16 +12,22 @@ public final class Lag {
   /** More would tell nothing new, as the loop has long had its priority back. */
   private static final int MOST_LOOKS = 50;
 
+  private final BooleanSupplier leads;
   private final LongSupplier committed;
   private final LongSupplier applied;
 
   /** What was committed at each look, while some of it waits. */
   private final Deque<Long> waiting = new ArrayDeque<>();
 
-  /** Each gives a position in the log. */
-  public Lag(LongSupplier committed, LongSupplier applied) {
+  /** The last two give positions in the log. */
+  public Lag(BooleanSupplier leads, LongSupplier committed, LongSupplier applied) {
+    this.leads = leads;
     this.committed = committed;
     this.applied = applied;
+  }
+
+  boolean leads() {
+    return leads.getAsBoolean();
   }
 
   /** Returns at how many earlier looks that entry was already waiting. */

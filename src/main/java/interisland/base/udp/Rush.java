@@ -44,13 +44,14 @@ public final class Rush implements AutoCloseable {
   private final Thread thread;
   private final LongAdder lookups = new LongAdder();
   private volatile long endsAt = System.nanoTime();
+  private volatile long behindUntil = endsAt;
   private volatile BooleanSupplier level = () -> false;
   private volatile boolean resting;
   private volatile boolean closed;
 
   // The thread owns these.
   private final Map<Integer, Ranked> ranked = new HashMap<>();
-  private Lag lag = new Lag(() -> 0, () -> 0);
+  private Lag lag = new Lag(() -> false, () -> 0, () -> 0);
   private long lagMs;
   private List<Integer> workers = List.of();
   private long userTicks;
@@ -87,6 +88,15 @@ public final class Rush implements AutoCloseable {
       if (resting) {
         LockSupport.unpark(thread);
       }
+    }
+  }
+
+  /** A worker's lookups need a view that the state loop has yet to build. Any thread may call. */
+  public void noteBehind(long now) {
+    boolean news = !isBehind();
+    behindUntil = now + TimeUnit.MILLISECONDS.toNanos(LOOK_MS);
+    if (news && !resting) {
+      LockSupport.unpark(thread);
     }
   }
 
@@ -174,14 +184,28 @@ public final class Rush implements AutoCloseable {
     Optional<OwnThread> seen = OwnThread.read(id);
     if (seen.isPresent()) {
       each.busyMs = seen.get().runnable() ? each.busyMs + LOOK_MS : 0;
-      long waitedMs = each.rank == RushRank.STATE ? lagMs : each.busyMs;
-      ThreadPriority wanted = each.rank.priority(waitedMs, cold);
+      ThreadPriority wanted =
+          each.rank == RushRank.STATE ? statePriority(each) : each.rank.priority(each.busyMs, cold);
       if (wanted != each.priority) {
         each.priority = wanted;
         wanted.grant(id);
       }
     }
     return seen.isPresent();
+  }
+
+  /**
+   * A drain gives the leader's loop no rest, but comes no faster than that loop applies it, so only
+   * its lag counts. A follower must keep the leader's pace.
+   */
+  private ThreadPriority statePriority(Ranked loop) {
+    return isBehind()
+        ? ThreadPriority.LOOKUPS
+        : loop.rank.priority(lag.leads() ? lagMs : loop.busyMs, cold);
+  }
+
+  private boolean isBehind() {
+    return System.nanoTime() - behindUntil < 0;
   }
 
   /** Every thread soon has its usual priority again. */

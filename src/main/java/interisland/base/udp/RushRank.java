@@ -15,10 +15,7 @@ enum RushRank {
   TICKETS(WRITES, LOOKUPS, 0, "tickets", "peer-in", "fence"),
   SENDERS(ORDINARY, LOOKUPS, 0, "peer-out"),
 
-  /**
-   * The drain and updates can wait for a moment. A drain gives the loop no rest, so its patience is
-   * with its {@link Lag}. The leader proposes no more of a drain than it can apply.
-   */
+  /** The drain and updates can wait for a moment. */
   STATE(WRITES, ORDINARY, 800, "state"),
 
   FEEDERS(WRITES, ORDINARY, 800, "link", "exchange"),
