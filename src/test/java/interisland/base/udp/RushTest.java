@@ -25,14 +25,16 @@ class RushTest {
   private volatile boolean rushing = true;
   private volatile boolean level = true;
   private volatile boolean working;
+  private volatile boolean leads;
   private volatile boolean stuck;
+  private volatile boolean behind;
   private volatile boolean ended;
   private int lookupsEachLook;
 
   @BeforeEach
   void start() throws Exception {
     assumeTrue(niceness(thread("probe", ThreadPriority.LOOKUPS, false)) == -10, "not permitted");
-    rush.start(() -> level, new Lag(committed::incrementAndGet, this::applied));
+    rush.start(() -> level, new Lag(() -> leads, committed::incrementAndGet, this::applied));
   }
 
   @AfterEach
@@ -73,26 +75,42 @@ class RushTest {
     int state = thread("state", ThreadPriority.WRITES, true);
     awaitNiceness(state, 0);
 
+    working = true;
+    awaitNiceness(state, -5);
+
+    working = false;
+    awaitNiceness(state, 0);
+  }
+
+  @Test
+  void theStateLoopIsLevelWithTheWorkersWhileTheyWaitForIt() throws Exception {
+    int state = thread("state", ThreadPriority.WRITES, false);
+    awaitNiceness(state, 0);
+
+    behind = true;
+    awaitNiceness(state, -10);
+
+    behind = false;
+    awaitNiceness(state, 0);
+  }
+
+  @Test
+  void aLeadersLoopThatGetsNoRestGivesWayUntilEntriesWaitForIt() throws Exception {
+    leads = true;
+    working = true;
+    int state = thread("state", ThreadPriority.WRITES, true);
+    // A follower's would have its priority back after four looks, and for good.
+    for (long until = committed.get() + 8; committed.get() < until; ) {
+      awaitNiceness(state, 0);
+      rush.note(System.nanoTime());
+      Thread.sleep(10);
+    }
+
     stuck = true;
     awaitNiceness(state, -5);
 
     stuck = false;
     awaitNiceness(state, 0);
-  }
-
-  @Test
-  void aLinkThatGetsNoRestHasItsPriorityBackButNotAStateLoopThatKeepsUp() throws Exception {
-    int state = thread("state", ThreadPriority.WRITES, true);
-    int link = thread("link", ThreadPriority.WRITES, true);
-    working = true;
-    awaitNiceness(state, 0);
-    awaitNiceness(link, 0);
-
-    awaitNiceness(link, -5);
-    assertThat(niceness(state)).isZero();
-
-    working = false;
-    awaitNiceness(link, 0);
   }
 
   private long applied() {
@@ -143,6 +161,9 @@ class RushTest {
       if (rushing) {
         rush.count(lookupsEachLook);
         rush.note(System.nanoTime());
+      }
+      if (behind) {
+        rush.noteBehind(System.nanoTime());
       }
       Thread.sleep(10);
     }
