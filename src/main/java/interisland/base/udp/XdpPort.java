@@ -104,6 +104,11 @@ public final class XdpPort implements AutoCloseable {
     }
   }
 
+  /** As {@link UdpSocket#keepQueueShort}. Any thread may call. */
+  public void keepQueuesShort(boolean wanted) {
+    queues.forEach(queue -> queue.keepShort(wanted));
+  }
+
   private int keep(int descriptor) {
     descriptors.add(descriptor);
     return descriptor;

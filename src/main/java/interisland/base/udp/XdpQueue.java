@@ -35,6 +35,9 @@ final class XdpQueue {
   /** An odd number of cache lines, as is the stride of queries. */
   private static final int REPLY_STRIDE = 1344;
 
+  /** A short queue has one in so many of the frames. With a few queues, that is a short socket. */
+  private static final int SHORTENING = 12;
+
   final int descriptor;
   private final long station;
   private final int port;
@@ -43,10 +46,16 @@ final class XdpQueue {
   /** The frames of replies, and then those of queries. */
   private final MemorySegment memory;
 
-  /** This ring's lock also guards {@link #toFill}. */
+  /** This ring's lock also guards {@link #toFill} and the withheld frames. */
   private final XdpRing received;
 
   private final XdpRing toFill;
+
+  /** Frames for queries that the kernel has not been given. */
+  private final long[] withheldFrames;
+
+  private int withheld;
+  private volatile int toWithhold;
 
   /** This ring's lock also guards {@link #sent}, the IDs and the free frames. */
   private final XdpRing toSend;
@@ -82,10 +91,11 @@ final class XdpQueue {
     toFill = new XdpRing(descriptor, Kind.TO_FILL, 2 * queryFrames);
     toSend = new XdpRing(descriptor, Kind.TO_SEND, REPLY_FRAMES);
     sent = new XdpRing(descriptor, Kind.SENT, REPLY_FRAMES);
-    for (int frame = 0; frame < queryFrames; frame++) {
-      toFill.setAddress(frame, firstQuery + (long) frame * Frames.MAX_QUERY_FRAME_BYTES);
+    withheldFrames = new long[queryFrames];
+    for (; withheld < queryFrames; withheld++) {
+      withheldFrames[withheld] = firstQuery + (long) withheld * Frames.MAX_QUERY_FRAME_BYTES;
     }
-    toFill.produceUpTo(queryFrames);
+    refill();
     for (; free < REPLY_FRAMES; free++) {
       freeFrames[free] = (long) free * REPLY_STRIDE;
     }
@@ -119,20 +129,32 @@ final class XdpQueue {
       if (count == 0) {
         return Long.MAX_VALUE;
       }
-      int filled = toFill.produced();
       for (int i = 0; i < count; i++) {
         long address = received.address(first + i);
         long chunk = address & ((1L << OFFSET_SHIFT) - 1);
         long frame = chunk + (address >>> OFFSET_SHIFT);
         stamp = memory.get(JAVA_INT_UNALIGNED, frame);
         Frames.read(memory, frame, received.length(first + i), batch);
-        toFill.setAddress(filled + i, chunk);
+        withheldFrames[withheld++] = chunk;
       }
       received.consumeUpTo(first + count);
-      toFill.produceUpTo(filled + count);
+      refill();
     }
     int age = (int) (System.nanoTime() >> XdpFilter.STAMP_SHIFT) - stamp;
     return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
+  }
+
+  /** The kernel drops a query for which it has no frame. It takes effect as queries are taken. */
+  void keepShort(boolean wanted) {
+    toWithhold = wanted ? withheldFrames.length - withheldFrames.length / SHORTENING : 0;
+  }
+
+  private void refill() {
+    int filled = toFill.produced();
+    for (int kept = toWithhold; withheld > kept; filled++) {
+      toFill.setAddress(filled, withheldFrames[--withheld]);
+    }
+    toFill.produceUpTo(filled);
   }
 
   /**

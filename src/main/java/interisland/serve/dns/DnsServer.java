@@ -74,7 +74,7 @@ public final class DnsServer implements AutoCloseable {
       if (xdpInterface.isPresent()) {
         server.xdp = XdpPort.open(xdpInterface.get(), server.address);
       }
-      Shedding shedding = new Shedding(server.udp.socket());
+      Shedding shedding = new Shedding(server.udp.socket(), server.xdp);
       while (server.crew.threads.size() < workers) {
         var _ = new UdpWorker(server.udp, server.xdp, server.crew, shedding, answerer, port);
       }

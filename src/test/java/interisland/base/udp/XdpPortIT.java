@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import interisland.tools.lab.Shell;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -14,15 +15,23 @@ class XdpPortIT {
 
   @Test
   void everyThreadsRepliesLeaveAnInterfaceWithOneTransmitQueue() {
+    assertThat(run("replies")).contains("0123");
+  }
+
+  @Test
+  void theKernelDropsWhatAShortQueueHasNoRoomFor() {
+    assertThat(run("bursts")).contains("short: 341", "long: 4096");
+  }
+
+  private static String run(String trial) {
     Shell.require("ip");
     assumeTrue(Shell.run("unshare", "-n", "true").status() == 0, "only root may load a filter");
-    String replies =
-        Shell.run(
-                "unshare",
-                "-n",
-                "bash",
-                "-ec",
-                """
+    return Shell.run(
+            "unshare",
+            "-n",
+            "bash",
+            "-ec",
+            """
       coproc unshare -n sh -c 'echo $$; exec cat'
       read -r host <&"${COPROC[0]}"
       ip link add near numrxqueues 4 numtxqueues 1 type veth peer far numrxqueues 4 numtxqueues 4 netns $host
@@ -32,44 +41,72 @@ class XdpPortIT {
       "$@" $host
       kill $host
       """,
-                "-",
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                XdpPortIT.class.getName())
-            .ok();
-    assertThat(replies).contains("0123");
+            "-",
+            Path.of(System.getProperty("java.home"), "bin", "java"),
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            XdpPortIT.class.getName(),
+            trial)
+        .ok();
   }
 
-  /** Has the host ask once for each thread, which replies with its place. */
-  static void main(String[] host) throws Exception {
+  /** Takes the trial's name, and a process in the host's network. */
+  static void main(String[] words) throws Exception {
     var address = new InetSocketAddress("10.9.0.1", 53);
     SharedPort port = SharedPort.bind(address, THREADS, 1232);
     UdpSocket side = UdpSocket.bind(new InetSocketAddress("10.9.0.1", 0), false);
     try (XdpPort xdp = XdpPort.open("near", address)) {
-      for (int place = 0; place < THREADS; place++) {
-        Process asker =
-            new ProcessBuilder(
-                    "nsenter",
-                    "-n",
-                    "-t",
-                    host[0],
-                    "bash",
-                    "-c",
-                    "exec 3<>/dev/udp/10.9.0.1/53; head -c 20 /dev/zero >&3; timeout 10 head -c 1 <&3")
-                .inheritIO()
-                .start();
-        Intake intake = new Intake(port, xdp, place, side);
-        DatagramBatch batch = new DatagramBatch(4, 1232);
-        while (batch.size() == 0 && asker.isAlive()) {
-          intake.await(true, 10_000_000);
-          var _ = intake.receive(batch);
+      if (words[0].equals("replies")) {
+        for (int place = 0; place < THREADS; place++) {
+          replyWith(place, new Intake(port, xdp, place, side), words[1]);
         }
-        batch.reply(0, new byte[] {(byte) ('0' + place)}, 1);
-        intake.sendReplies(batch);
-        asker.waitFor();
+      } else {
+        xdp.keepQueuesShort(true);
+        IO.println("short: " + room(xdp, words[1]));
+        xdp.keepQueuesShort(false);
+        IO.println("long: " + room(xdp, words[1]));
       }
     }
+  }
+
+  private static void replyWith(int place, Intake intake, String host) throws Exception {
+    Process asker =
+        onHost(
+            host,
+            "exec 3<>/dev/udp/10.9.0.1/53; head -c 20 /dev/zero >&3; timeout 10 head -c 1 <&3");
+    DatagramBatch batch = new DatagramBatch(4, 1232);
+    while (batch.size() == 0 && asker.isAlive()) {
+      intake.await(true, 10_000_000);
+      var _ = intake.receive(batch);
+    }
+    batch.reply(0, new byte[] {(byte) ('0' + place)}, 1);
+    intake.sendReplies(batch);
+    asker.waitFor();
+  }
+
+  /** How many queries the first queue holds, once all of its frames have been used. */
+  private static int room(XdpPort xdp, String host) throws Exception {
+    XdpQueue queue = xdp.queues.getFirst();
+    DatagramBatch batch = new DatagramBatch(fill(queue, host), 1232);
+    var _ = queue.receive(batch);
+    return fill(queue, host);
+  }
+
+  /** Sends bursts from many ports, and so to every queue, until this one takes no more. */
+  private static int fill(XdpQueue queue, String host) throws Exception {
+    String burst = "for i in {1..3000}; do printf '00\\0%017d' 0 >/dev/udp/10.9.0.1/53; done";
+    int before;
+    do {
+      before = queue.waiting();
+      onHost(host, burst).waitFor();
+    } while (queue.waiting() > before || before == 0);
+    return before;
+  }
+
+  private static Process onHost(String host, String script) throws IOException {
+    return new ProcessBuilder("nsenter", "-n", "-t", host, "bash", "-c", script)
+        .inheritIO()
+        .start();
   }
 }

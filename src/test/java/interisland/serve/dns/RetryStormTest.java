@@ -3,6 +3,7 @@ package interisland.serve.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.udp.UdpSocket;
+import interisland.base.udp.XdpPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +42,7 @@ class RetryStormTest {
 
   private final UdpSocket unused =
       UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), false);
-  private final Shedding shedding = new Shedding(unused);
+  private final Shedding shedding = new Shedding(unused, XdpPort.none());
   private final WorkerPace pace = new WorkerPace(Shedding.BURST_QUERIES, 0);
   private final Random random = new Random(1);
   private final Deque<Query> socket = new ArrayDeque<>();

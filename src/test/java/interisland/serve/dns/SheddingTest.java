@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.udp.Clocks;
 import interisland.base.udp.DatagramBatch;
 import interisland.base.udp.UdpSocket;
+import interisland.base.udp.XdpPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,7 +19,7 @@ class SheddingTest {
 
   private final UdpSocket socket =
       UdpSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), false);
-  private final Shedding shedding = new Shedding(socket);
+  private final Shedding shedding = new Shedding(socket, XdpPort.none());
   private final DatagramBatch batch = new DatagramBatch(SLOTS, 1);
 
   SheddingTest() throws IOException {}
