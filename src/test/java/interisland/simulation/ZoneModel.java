@@ -155,12 +155,13 @@ final class ZoneModel {
 
   /**
    * Changes only the serial, if it makes up for five minutes or more since the restore, at ten
-   * serials a second. No update may have come in between.
+   * serials a second. No update may have come in between. A lone gateway logs the time only every
+   * five minutes, and in the fastest seeds up to 100 s late, so its copy may lack that much more.
    */
   void catchUp(int serial, long now) {
     Version head = head();
     int rise = serial - head.serial;
-    if (head.transaction < 0 && rise >= 2700 && rise <= (now - head.epoch) / 100 + 300) {
+    if (head.transaction < 0 && rise >= 2700 && rise <= (now - head.epoch) / 100 + 300 + 4000) {
       head.supersededAt = now;
       append(serial, -1, List.of(), List.of());
     }
