@@ -78,6 +78,9 @@ public final class Refresher {
   /** The zones that owe a whole comparison, as their last step could not be compared. */
   private final Set<Name> unverified = new HashSet<>();
 
+  /** Those of them that the log, and so the next leader, has yet to hear of. */
+  private final SequencedSet<Name> unreportedDebts = new LinkedHashSet<>();
+
   /** When each zone was last compared whole for that reason. */
   private final Map<Name, Long> verifiedAt = new HashMap<>();
 
@@ -190,6 +193,8 @@ public final class Refresher {
       rounds.abandon();
       refused.forgetAll();
       copiedAt.clear();
+      unverified.clear();
+      unreportedDebts.clear();
       copiedLately = Map.of();
       barred.clear();
       prompted.clear();
@@ -287,11 +292,12 @@ public final class Refresher {
               }
               if (check.copied) {
                 copiedAt.put(apex, check.beganAt);
-                if (unverified.remove(apex) || check.unverified) {
+                unreportedDebts.remove(apex);
+                if (unverified.remove(apex) || check.unverified || upstream.isUnverified(apex)) {
                   verifiedAt.put(apex, check.beganAt);
                 }
-              } else if (check.unverified) {
-                unverified.add(apex);
+              } else if (check.unverified && unverified.add(apex)) {
+                unreportedDebts.add(apex);
               }
               if (inDoubt) {
                 doubted.remove(apex);
@@ -346,7 +352,7 @@ public final class Refresher {
 
   private boolean isToBeVerified(Name apex, long now) {
     Long last = verifiedAt.get(apex);
-    return unverified.contains(apex)
+    return (unverified.contains(apex) || upstream.isUnverified(apex))
         && (last == null || Math.abs(now - last) >= LEAST_AUDIT_PERIOD_MS);
   }
 
@@ -404,12 +410,13 @@ public final class Refresher {
 
   private @Nullable Report nextReport() {
     long now = replica.loop().nanos();
-    int waiting = Math.max(unreported.size(), copiedAt.size());
+    int waiting = Math.max(unreported.size(), Math.max(copiedAt.size(), unreportedDebts.size()));
     if (waiting == 0 || (waiting < ZONES_A_COMMAND && now - reportedAt < REPORT_PAUSE_NANOS)) {
       return null;
     }
     reportedAt = now;
-    Report report = new Report(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    Report report =
+        new Report(new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
     for (int i = 0; i < ZONES_A_COMMAND && !unreported.isEmpty(); i++) {
       Object outcome = unreported.pollFirstEntry().getValue();
       if (outcome instanceof Confirmed confirmed) {
@@ -421,6 +428,12 @@ public final class Refresher {
     while (report.copied().size() < ZONES_A_COMMAND && !copiedAt.isEmpty()) {
       var copied = copiedAt.pollFirstEntry();
       report.copied().put(copied.getKey(), copied.getValue());
+    }
+    // A copy that is reported later would end the debt.
+    while (copiedAt.isEmpty()
+        && report.unverified().size() < ZONES_A_COMMAND
+        && !unreportedDebts.isEmpty()) {
+      report.unverified().add(unreportedDebts.removeFirst());
     }
     copiedLately = report.copied();
     return report;

@@ -78,6 +78,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
   /** When each source's primary was last asked for a whole copy. */
   private final MirroredTable<Name, Long> copiedAt;
 
+  /** The zones that have had a step since then which could not be compared. */
+  private final MirroredTable<Name, Boolean> unverified;
+
   final OwnSuffixes suffixes;
   private final FollowedPlaces places;
   final FollowedZones zones;
@@ -126,6 +129,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures = new Departures(replica, keyspace().key(7), keyspace().key(11));
     doubted = new MirroredTable<>(store, keyspace().key(9), Name.class, Boolean.class);
     copiedAt = new MirroredTable<>(store, keyspace().key(17), Name.class, Long.class);
+    unverified = new MirroredTable<>(store, keyspace().key(18), Name.class, Boolean.class);
     ignored = new IgnoredMembers(store, keyspace().key(10));
     secondaries = new Secondaries(store, keyspace().key(3));
     troubles = new Troubles(replica, keyspace().key(4));
@@ -206,6 +210,10 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     return places.isLacking(apex);
   }
 
+  boolean isUnverified(Name apex) {
+    return unverified.get(apex) != null;
+  }
+
   @Nullable Long copiedAt(Name apex) {
     return copiedAt.get(apex);
   }
@@ -242,6 +250,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     troubles.reload();
     doubted.reload();
     copiedAt.reload();
+    unverified.reload();
     ignored.reload();
     sourceCount = sources.all().size();
     reloads++;
@@ -364,6 +373,12 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         report.confirmed().forEach(this::confirm);
         report.failed().forEach(this::fail);
         report.copied().forEach((apex, at) -> copiedAt.put(apex, source(apex) == null ? null : at));
+        report.copied().keySet().stream()
+            .filter(this::isUnverified)
+            .forEach(apex -> unverified.put(apex, null));
+        report
+            .unverified()
+            .forEach(apex -> unverified.put(apex, source(apex) == null ? null : true));
       }
     }
     return List.of();
@@ -414,6 +429,7 @@ public final class Upstream implements StateModule<UpstreamCommand> {
     departures.left(apex);
     endDoubt(apex);
     copiedAt.put(apex, null);
+    unverified.put(apex, null);
     if (old.catalog()) {
       suffixes.setUnread(apex, false);
       ignored.of(apex).forEach(member -> ignored.remove(member.apex(), apex));

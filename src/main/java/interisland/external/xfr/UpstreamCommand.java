@@ -127,8 +127,13 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
    * The checks that changed no records, many to a log entry.
    *
    * @param copied when checks began that asked for a whole copy
+   * @param unverified the zones that have come to owe one, as a step could not be compared
    */
-  record Report(List<Confirmed> confirmed, List<Failed> failed, SortedMap<Name, Long> copied)
+  record Report(
+      List<Confirmed> confirmed,
+      List<Failed> failed,
+      SortedMap<Name, Long> copied,
+      List<Name> unverified)
       implements UpstreamCommand {}
 
   /** The primary had this serial at this mission time. */

@@ -316,13 +316,18 @@ class ChangedSourceTest {
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
-  @Test
-  void oneThatHasLostTheStepIsFoundOutAtItsNextTimedCheck() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHasLostTheStepIsFoundOutAtItsNextTimedCheck(boolean restarts, @TempDir Path folder) {
     step(5, 4, 5, LATER, 5);
     rig.scheduler.runFor(2 * Rig.BOUND_MS);
     retell(6, NEW, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, OLD, 6, 6));
     publish(6, NEW);
+    if (restarts) {
+      rig.scheduler.runFor(2000);
+      rig.replica.restart(folder);
+    }
     rig.scheduler.runFor(Rig.REFRESH_MS);
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
