@@ -207,6 +207,21 @@ class OddMovesTest extends AbsentSubscriber {
     assertThat(luna.directory.federation().holder(APEX)).isEqualTo("titan");
   }
 
+  @Test
+  void theOnlySubscriberPassesAZoneOnAndStillGetsEveryTail() {
+    startWithTitan();
+    Island titan = sea.islands.get("titan");
+    edit(earth, 2);
+    move(earth, luna);
+    edit(luna, 2);
+    sea.couriers.release("mars");
+    offer("mars");
+    move(luna, titan);
+    edit(titan, 2);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
   /** A deed has room for the first number of zones without their followers, but not the second. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 16_000})

@@ -299,6 +299,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
         serials.expectBack(apex, tail.head()); // 0.6 noted that nowhere else
       }
       followers.set(apex, Cursor.NONE, islands, zone.strand());
+      if (islands.isEmpty() && !zone.islands().isEmpty()) {
+        followers.keepStrand(apex, zone.strand()); // this island follows it again if it moves on
+      }
     } else if (late
         && added != null
         && added.whole()

@@ -198,6 +198,9 @@ public record Partings(Context context, Registry registry) {
       }
       if (!listing.hasMoved()) {
         registry.tenures.unopened.forget(apex);
+        if (own.followers.of(apex).isEmpty()) {
+          own.followers.set(apex, Cursor.NONE, List.of());
+        }
       }
       if (own.followers.first(apex) != Cursor.NONE) {
         own.touched.add(listing.id());

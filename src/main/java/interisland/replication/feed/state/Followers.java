@@ -97,6 +97,11 @@ public final class Followers {
     }
   }
 
+  /** Keeps the strand of an awaited zone that has no follower, in case it is passed on. */
+  public void keepStrand(Name apex, @Nullable Strand strand) {
+    row.followers.put(apex, new Waiting(Cursor.NONE, new TreeSet<>(), strand, NEVER, null));
+  }
+
   /** Returns whether that was the zone's last follower. */
   public boolean remove(Name apex, String island) {
     Waiting waiting = row.followers.get(apex);
