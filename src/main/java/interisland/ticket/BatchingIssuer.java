@@ -41,10 +41,15 @@ public final class BatchingIssuer implements TicketIssuer {
   private static final int MAX_PAUSE_MS = 12;
 
   /**
-   * The most misses in a round. They are few, as a miss may wait behind a round on its own node and
-   * on a peer, and behind their replies.
+   * A round takes few misses, as one may wait behind a round on its own node and on a peer, and
+   * behind their replies.
    */
-  private static final int MAX_ROUND = 128;
+  private static final int USUAL_ROUND = 128;
+
+  /** Behind many addresses a miss waits long anyway, and larger rounds spare syncs. */
+  private static final int ROUND_PER_ADDRESS = 8;
+
+  private static final int MAX_ROUND = 512;
 
   private static final int USUAL_REQUEST_BYTES = 48;
   private static final long ALONE_NANOS = 1_000_000_000;
@@ -219,7 +224,8 @@ public final class BatchingIssuer implements TicketIssuer {
     void takeMisses() {
       List<Miss> misses = new ArrayList<>();
       List<byte[]> fingerprints = new ArrayList<>();
-      while (misses.size() < MAX_ROUND && turns.hasNext()) {
+      int most = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
+      while (misses.size() < most && turns.hasNext()) {
         misses.add(turns.take());
         fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));
       }
