@@ -171,7 +171,12 @@ final class Passing {
     }
     if (answer.number() > dequeued) {
       dequeued = answer.number();
-      prompt = loop.nanos() - passed.since() < CONGESTED_NANOS / 2;
+      long took = loop.nanos() - passed.since();
+      prompt = took < CONGESTED_NANOS / 2;
+      // A node that is still catching up may be passing misses here, which wait for their tickets.
+      if (inOrder && register.mayAnswer() && !register.catchingUp()) {
+        register.passingTime.took(took, loop.nanos());
+      }
     }
     lastAnswerer = sender;
     lastAnswerAt = loop.nanos();
