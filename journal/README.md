@@ -217,6 +217,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [debian-package](debian-package.md) | the package, and the timer for backups |
 | [footprint](footprint.md) | an idle node's memory |
 | [peaks-of-a-drain](peaks-of-a-drain.md) | a drain's memory and writes by kind, and a whole island's restart |
+| [freeing-shards](freeing-shards.md) | why replaced shards are freed by marking, and what stands between a drain and 450 MiB |
 | [http-server](http-server.md) | Jetty, and a budget of memory for calls |
 | [config-edits](config-edits.md) | edits that count only at founding, and hidden zones |
 | [health](health.md) | one judgement of an island's health |

@@ -95,3 +95,37 @@ A survivor in a drain of 63,000 edits a second, with 4,800 misses, took 76% of a
 ## What an independent check tried
 
 It sent 6,000 misses from 200 addresses to three gateways, and killed the leader midway. Each had one ticket, repeats got the same, and 2,000 sampled answers were right. It did not try an overload, or a drain that yields.
+
+## A second pass
+
+On a worst day at 400,000 lookups a second, misses took about 25 points of a survivor's 200. We profiled again, with the link shut and the leader dead, on a guest at a load of 40 to 190. The profile is flat: no leaf of ours has 3%.
+
+| change | gain |
+|---|---|
+| **Flat arrays from the showing to the fold.** A miss had kept some 22 objects for half a second, and each young collection copied them. A repeat in that time now goes through a round, and finds its fingerprint in a table. | What survives a collection in a drain fell from 2.3 to 2.5 MB to 2.05, in one run of two gateways each. No change of CPU could be seen. |
+| **A closed port is dialled once a second,** after two seconds, and at once when a member connects. | That thread fell from 0.8 points to under 0.3. |
+| **The forecast for unsent names is kept for up to 2 s,** not 250 ms. | It was 0.7 points of the profile. Not timed afterwards. |
+| **Rounds of up to 512** while many addresses wait. | A round's syncs were an eighth of an overloaded core. Not timed afterwards. |
+
+**The largest part is code that is not optimised yet.** A round's code runs 80 times a second, and the optimising compiler waits for 50,000 calls, which is ten minutes. Until then it counts every branch. That code was a third of the time of the threads that serve misses.
+So a benchmark of a minute overstates what a miss costs a gateway that has been busy for longer. These are two followers of one island, with different flags, in % of a core. The threads are the peers' input, the tickets and the state loop.
+
+| flags | those threads: usual, and with the flags | the compilers | verdict |
+|---|---|---|---|
+| 600 calls for the optimising compiler; seconds 15 to 27 | 40.5, 32.4 | 13.2, 22.0 | A fifth less, but the compiler takes all of it in that time. Near the limit it gets no core. |
+| Java's usual 5,000, in a drain; seconds 9 to 31 | 54.6, 51.3 | 18.9, 23.8 | the same |
+| the quick compiler alone, with no counting | 39.0, 42.3 | 12.3, 2.2 | The fold is half as dear again. |
+| profiles in the start-up cache; seconds 5 to 30 | 24.0, 23.1 | 5.6, 6.3 | 4%, [as before](jvm.md#the-start-up-cache), for 6 MB more |
+
+The counting code lies in some 70 classes, half of them the JDK's, so thresholds for chosen classes would catch little of it.
+
+| not built | why |
+|---|---|
+| flat batches before the showing | Those objects die young, and cost the worker under 1 µs. |
+| longer pauses between rounds | A miss that first tried a dead gateway has 30 ms left, and one that waits 20 ms is asked again at the other, which doubles its cost. |
+| the journal on datagrams | TLS and its sockets are 4 points of 28, and the kernel would keep half. |
+| one flush for the record and its mark | A power cut could leave the mark alone, which reads as a lost record. |
+| a batch for one peer only | It saves nothing once a gateway is dead, which is when the day fails. |
+
+**Overload.** With 83,000 misses a second offered to one core, a dropped one cost about 2 µs, two thirds of it in the kernel. That leaves little to gain.
+The first form of `overload_makes_every_ticket_late` takes its capacity from one address, whose refusals count. So it asks for about all the tickets that the core can give, and passes or fails by chance. Our copy still uses two addresses.

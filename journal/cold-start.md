@@ -35,3 +35,27 @@ On one core the first answer comes about 0.3 s later. In the run with 3.0%, refu
 We had expected the ranks to help a cold gateway, and they hurt. A short stall counts as a rush. The compiler and the cold ticket threads then took the worker's core, and the lowered state loop fell behind. So ranks now wait until a gateway is 4 s old and answers from its own view, and the compiler comes first only if slow workers take a third of a core.
 
 Near the limit, one follower on one core took 75,000 lookups a second from its start, once each way. With neither the warm-up nor ranks, over 5% were late in nine of its first 13 seconds. With both, that was so in the first two.
+
+## Cold misses
+
+With 9% of misses, and updates, transfers and HTTP beside them, 6.5 to 8.9% of lookups were still late in the first 10 s, in seven runs of `checks/record` on an idle machine. All refusals fell in the first 4.6 s.
+A profile of those seconds had each core full. A fifth was interpreted code, a sixth the quick compiler, and a twelfth the optimising one. The code is spread wide: folds, Raft, feeds, TLS, updates and HTTP.
+
+**One follower's state loop falls behind, and passing makes that worse.** It passes lookups after 2 ms, to peers that are as cold. Its fence thread then took 10 to 18% of the core, against 2 without passing, and outranks the state loop that it waits for.
+
+| option | verdict |
+|---|---|
+| **Wait for the own view as long as passed lookups have lately taken,** from 2 to 40 ms | Chosen. Quick peers are still turned to at once, and no gateway needs to know that another is cold. A fixed 60 ms in the first seconds would slow a gateway that returns to warm peers. |
+| **The state loop at the workers' priority** for 6 s after a gateway has joined | Chosen. With the first, the fence thread took 4 to 7%. |
+| **More kinds of request in the rehearsal** for the start-up cache | Chosen. About 300 classes were loaded or linked under load, which was 4% of the CPU, much of it on the state loop. Those for passing still are. It was not timed alone. |
+| a made-up island that issues and folds tickets | Not built. It would cover a third of the cold code. A starting gateway has no idle time, so it would put off the first answer by over a second, in which every lookup fails. |
+| less inlining in the quick compiler; no counting while the other compiler has work; a low priority for that one | No gain that two runs each could show. |
+
+On a guest at a load of 60 to 120, each gateway had one core and all else shared a fourth. These are the refusals in the first 5 s of ten runs each, in turn.
+
+| | refusals |
+|---|---|
+| before | 326, 84, 4,026, 1,572, 665, 503, 801, 1,518, 18,101, 10,386 |
+| with the first two options | 11, 22, 0, 0, 201, 74, 1,103, 216, 16,955, 534 |
+
+Late lookups varied from 0.3 to 96% with the guest's other work, for both, so those runs say nothing of them.

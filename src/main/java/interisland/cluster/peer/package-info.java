@@ -11,6 +11,9 @@
 /// A renewed certificate is taken on only after a trial handshake, and `certificate-expires` warns
 /// 30 days before its end.
 ///
+/// A peer whose port has been closed for two seconds is dialled once a second, and at once when any
+/// member connects.
+///
 /// # Limits
 ///
 /// - One peer message: 8 MiB.
