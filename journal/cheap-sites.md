@@ -60,7 +60,7 @@ With 32 cores for its 77 processes, the script's two rows for a site's wait and 
 One row still failed: 24 returns wrote 7.09 times what four did.
 
 The store's write-ahead file held every row in plain, as often as it was written, and each checkpoint copies that file whole. At 72 sites that is up to 8 MB, which falls in whichever step is under way. The failing step had about 6 MB too many, which fits, but that run's files were not watched.
-RocksDB now compresses that file with zstd. The next run, which differed in nothing else that a fleet does, gave 2.24 for that row and passed all eleven.
+RocksDB now compresses that file with zstd. The next run gave 2.24 for that row and passed all eleven.
 
 | option | verdict |
 |---|---|

@@ -90,3 +90,28 @@ They were not traced. A delay of that size fits an update that just missed the e
 
 **The question.** With [cheaper sites](cheap-sites.md), what holds up an update at a headquarters of 2,000 live sites, what does a burst write there, and how late is a miss after the leader's death?
 One machine holds about 700 sites, which then take headquarters' cores. So the fourth run's 23 machines are the fewest that answer it, this time with a profile of each gateway at headquarters.
+
+This run had [the compressed write-ahead file](cheap-sites.md#the-write-ahead-file), and stopped after the kill. The 21 sites had four cores, and the profiler ran throughout.
+
+| | 0.6's fourth run | 5 |
+|---|---|---|
+| an update is acknowledged, ms at p50 and p99 | 65, 192 | 63, 285 |
+| the leader's host withheld, while they streamed | 18% | 19% |
+| written for the burst, MB | 123 | 41, without 27 of the profiler's |
+| an idle minute, MB | 36 | 16 |
+| the last miss after the kill among the 21, from 9.6 kbit/s up, s | | 3.3 |
+| the same among all | 5.6 | 5.5 |
+
+While updates streamed, the state loop was 54% busy and the link's thread 62%. The gateway made 250 MB of garbage a second, and so paused seven times a second for 10 to 35 ms.
+
+| share of the state loop | cause | mend |
+|---|---|---|
+| 14% | Each flush encoded all 2,000 subscribers, to see which had changed. | It compares their fields. |
+| 11% | The streams' rows were CBOR with names, 600 bytes each, and written twice for each message. | A row without names. It had been [weighed and dropped](cheap-sites.md#not-built) for its bytes alone, which was the wrong measure. |
+| 6.5%, in one task | A round asked every site for room, and then asked again only to find it resting. | Once, and 128 sites at a time. |
+| 3% | Each log entry looked at every subscriber for stand-ins. | Only while there may be one. |
+| 7% | The sites' heartbeats, at 1.2 ms a signature, come 16 at a time. | none |
+| 4% | Each update visits every site's cursor. | none |
+| 13% | The polls of every tenth of a second visit every site. | none |
+
+In the simulation, with 1,000 sites and 200 updates, these took the leader's state loop from 2.4 s to 1.6, and its longest task from 38 ms to 21. That was one run each on busy cores, before the second asking was removed. They were not timed apart.
