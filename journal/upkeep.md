@@ -48,6 +48,8 @@ A packet of *upkeep* is sent at once, after a second, and at about a twelfth, a 
 
 **Wrong guesses.** The first build marked changes only if the origin had caught up, and treated nothing as upkeep for a round trip after any other packet. One message in eight broke that, and upkeep hardly fell. With only the second rule left, growth was still 0.46 MB: an answer that was sent again as the contact opened gave the morning's changes 657 kB of spare repair. But only an earlier packet can hold an answer up, so the sender now compares their places in the lane. A relay cannot, and keeps the rule of the round trip.
 
+That gave 0.62 MB at scale 1 and 1.23 MB at scale 3, on seed 52: a growth of 0.31 MB. Half of the larger figure was still spare repair. It was for a dozen packets that were sent again as the contact opened, since the lab's skip had passed the time for their reports. A real outage of the way back does the same. For so few packets on a long hop, copies cost 19 times their size, and the code 26 times and a tail. So up to 32 packets that are sent again now go as copies.
+
 **What it does not gain.** At an island whose hosts miss every few seconds, an answer follows each change, which then costs what it did. The gain is for quiet islands and quiet hours, which is also what the benchmark measures.
 
 ## Seeds that stay stale

@@ -133,6 +133,20 @@ class FadeTest {
   }
 
   @Test
+  void aFewPacketsThatAreSentAgainGetCopiesAndNoSpareRepair() {
+    space.link("a", "b", ALWAYS, RATE, 22 * MINUTE, Noise.NONE).publish();
+    Island a = new Island(space, "a");
+    Island b = new Island(space, "b");
+    space.fade(there, 50 * MINUTE);
+    a.write("b", Channel.REPLY, 1, Island.filling(12));
+    space.run(48 * MINUTE);
+    long spareBytes = there.spareBytes;
+
+    assertThat(space.runUntil(() -> b.read("a", Channel.REPLY) == 1, 28 * MINUTE)).isTrue();
+    assertThat(there.spareBytes).isEqualTo(spareBytes);
+  }
+
+  @Test
   void aRequestAmongManyIsCodedAndOutlivesABurstOfAHundred() {
     space.link("a", "b", ALWAYS, RATE, 10 * MINUTE, Noise.NONE).publish();
     Island a = new Island(space, "a");

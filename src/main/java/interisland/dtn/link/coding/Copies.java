@@ -42,7 +42,8 @@ public final class Copies {
 
   private static final double MOST_UPKEEP_GAP = 0.4;
 
-  private static final long LEAST_UPKEEP_TRIP_MS = 60_000;
+  /** From this round trip on, repair costs a packet many times its size. */
+  public static final long LONG_TRIP_MS = 60_000;
 
   /** Copies overtake all else, so more upkeep than this, or than its share, is coded as usual. */
   private static final int MOST_UPKEEP_PACKETS = 256;
@@ -135,7 +136,7 @@ public final class Copies {
    */
   public boolean takesAsUpkeep(
       Packet packet, CustodyQueue lane, long index, Window window, long roundTripMs, long now) {
-    if (roundTripMs < LEAST_UPKEEP_TRIP_MS || packet.pulse()) {
+    if (roundTripMs < LONG_TRIP_MS || packet.pulse()) {
       return false;
     }
     Upkeep its = upkeep.computeIfAbsent(lane, _ -> new Upkeep());

@@ -10,6 +10,7 @@
 ///
 /// - On the shortest hops, a copy leaves only when the report is late. A long hop sends the report
 ///   three times.
+/// - Over a round trip of a minute or more, up to 32 packets that are sent again count as lone.
 /// - An acknowledgement gets two copies, and a packet on a link with no way back gets four.
 /// - After its first copy, a packet for which no host waits keeps to a 200th of the link. On a
 ///   short hop, a report that passes over it brings the next at once.

@@ -119,6 +119,11 @@ public final class HopSender implements OutboundSession.Outcomes {
   private final PriorityTurns turns = new PriorityTurns();
   private final Company company = new Company();
   private final Company awaitedCompany = new Company();
+  private final Company resentCompany = Company.ofResent();
+
+  /** By lane, the index after the highest that has left. */
+  private final Map<CustodyQueue, Long> takenBelow = new HashMap<>();
+
   private final QueuedHop queue = new QueuedHop();
   private final AgentLoss agentLoss = new AgentLoss();
 
@@ -712,7 +717,8 @@ public final class HopSender implements OutboundSession.Outcomes {
         boolean upkeep =
             copies.takesAsUpkeep(read, lane, index.getAsLong(), window, timing.roundTrip(), now)
                 && timing.answer(now).isPresent();
-        if (upkeep || leavesAlone(read, now)) {
+        boolean resentAlone = isResentAlone(lane, index.getAsLong(), timing, now);
+        if (upkeep || resentAlone || leavesAlone(read, now)) {
           lastWasUncoded = false;
           Frame.Lone frame = new Frame.Lone(lone.sendUncoded(lane, index.getAsLong(), packet, now));
           copies.add(
@@ -740,6 +746,14 @@ public final class HopSender implements OutboundSession.Outcomes {
       released(lane, index.getAsLong(), index.getAsLong() + 1);
     }
     return null;
+  }
+
+  private boolean isResentAlone(CustodyQueue lane, long index, Timing timing, long now) {
+    boolean again = index < takenBelow.getOrDefault(lane, 0L);
+    takenBelow.merge(lane, index + 1, Math::max);
+    return again
+        && timing.roundTrip() >= Copies.LONG_TRIP_MS
+        && resentCompany.isAlone(queued(), now);
   }
 
   /** A request or reply overtakes bulk, so only the others of its kind keep it company. */
