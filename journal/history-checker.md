@@ -375,3 +375,6 @@ The wildcard then answers for the hidden names. The seam that says so may not na
 
 The judge excuses a miss only if all of these hold. The name is in that zone, and the wildcard was there during a hide. The island had not yet shown that version. And a version that it may then have had denies the name, or answers it by a wildcard in a whole copy.
 Excusing the zone for a minute, as other orders do, would have hidden a lost name. Two forgeries hold the edges: a name that exists, and a denial after the replica has caught up.
+
+An independent check asked the excuse about six names at three islands, every 2 s of a record, and found it otherwise as strict. It has one slack: it begins at the hide, and not when the news can have arrived.
+In that record it excused one miss. Two others stayed faults, and were the known bug of a first copy that a hub had kept.

@@ -59,6 +59,8 @@ The note is left only until the island knows the gateway's room, since a later f
 
 The cost is one failed start, and two more. The loan is at most half of the free disk, so a nearly full disk can still be too small.
 
+An independent check killed a gateway under its loan, and had a follower of three return so under load. Both came back. It found that the warm-up and the heap's trimming still went by the borrowed size, which is mended. No run had a real limit of memory, so the paging is untried.
+
 ## What is left
 
 By reading, an origin that is asked for a name of a million small records in a signed zone still makes an object of each before it refuses (`ProvedVerdicts`). So does a primary's IXFR that touches such a name (`IxfrAdmission`, `Route`).

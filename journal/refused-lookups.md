@@ -61,7 +61,7 @@ With loss at one follower, its HTTP lookups and updates were still refused now a
 | **Ask the fence, whose pings are datagrams** | Chosen (`Stall`). While every peer has answered one of its last three, the silence counts only after 3 s. |
 
 Only the regular pings count, and not the replies to lookups' rounds. Those come to another port, so they pass a firewall that shuts the peer port.
-A cut of TCP alone now holds updates for 3.5 s before they are refused, where it was 0.6 s.
+A cut of TCP alone now holds updates for 3.8 s before they are refused, where it was 0.7 s, by an independent check.
 
 | loss each way | updates and HTTP lookups that failed before | after |
 |---|---|---|

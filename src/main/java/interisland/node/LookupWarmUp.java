@@ -1,5 +1,6 @@
 package interisland.node;
 
+import interisland.base.heap.HeapBudget;
 import interisland.base.udp.DatagramBatch;
 import interisland.base.udp.UdpSocket;
 import interisland.dns.Name;
@@ -44,7 +45,7 @@ final class LookupWarmUp {
 
   static void start() {
     // A small site is never busy, and needs the memory that the code would take.
-    if (Runtime.getRuntime().maxMemory() >= HeapTrim.SMALL_SITE_BYTES) {
+    if (HeapBudget.PROCESS.heapBytes() >= HeapTrim.SMALL_SITE_BYTES) {
       Thread.ofPlatform().name("warm-up").daemon().start(LookupWarmUp::tryToRun);
     }
   }

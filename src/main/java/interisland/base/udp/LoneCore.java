@@ -29,8 +29,15 @@ public final class LoneCore {
             .filter(each -> ThreadPriority.WRITES.grant(each.id()))
             .toList();
     threads.forEach(each -> ThreadPriority.SPARE.grant(each.id()));
-    var _ =
-        until.whenComplete(
-            (_, _) -> threads.forEach(each -> ThreadPriority.ORDINARY.grant(each.id())));
+    if (!threads.isEmpty()) {
+      var _ = until.whenComplete((_, _) -> release());
+    }
+  }
+
+  /** A thread that the warm-up has started meanwhile has its low priority too. */
+  private static void release() {
+    OwnThread.all().stream()
+        .filter(ThreadPriority.SPARE::isOf)
+        .forEach(each -> ThreadPriority.ORDINARY.grant(each.id()));
   }
 }
