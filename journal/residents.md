@@ -33,4 +33,13 @@ Each column is one run. Seed 1 was used while building, and seed 11 was not.
 | outposts | 80.4% | 81.4% | | 89.52% | 89.52% |
 | bytes of upkeep a day | 11.9 MB | 9.7 MB | 3.5 MB | 0.72 MB | 12 kB |
 
+Later runs, on seeds that were not used while building:
+
+| seed, scale | sharing | one trip | no trip to Earth, beside the ideal |
+|---|---|---|---|
+| 52, 1 and 3; 63, 1 | no | 99.4% to 99.5% | equal to the ideal alone at every island, also in the conjunction |
+| 41, 1 and 3 | yes | 99.8% | the distant island is 0.25 and 0.17 points under the ideal on ordinary days, and 0.69 and 0.67 in the conjunction |
+
+Without sharing, the mean of trips to Earth equals the ideal's, so the jobs that take two trips seem to take one of them only to their hub.
+
 No run had a wrong answer, a late stop or an unfinished job. The twelve jobs of seed 1 that took two trips were checks of mail from three domains, all in the conjunction. They were not traced. The ideal never lets a name expire, and the product does.

@@ -50,6 +50,15 @@ A packet of *upkeep* is sent at once, after a second, and at about a twelfth, a 
 
 That gave 0.62 MB at scale 1 and 1.23 MB at scale 3, on seed 52: a growth of 0.31 MB. Half of the larger figure was still spare repair. It was for a dozen packets that were sent again as the contact opened, since the lab's skip had passed the time for their reports. A real outage of the way back does the same. For so few packets on a long hop, copies cost 19 times their size, and the code 26 times and a tail. So up to 32 packets that are sent again now go as copies.
 
+| build | seed | MB a day at scale 1 | at scale 3 | growth a unit |
+|---|---|---|---|---|
+| before | 11 | 0.72 | 1.66 | 0.47 |
+| upkeep, but none for a round trip after an answer; with sharing | 41 | 0.68 | 1.60 | 0.46 |
+| upkeep, by places in the lane | 52 | 0.62 | 1.23 | 0.31 |
+| and copies for what is sent again | 63 | 0.51 | 0.81 | **0.15** |
+
+Each figure is one run on a busy machine, and the seeds differ. The last change by itself also took an ordinary day's bytes at scale 1 from 1.26 MB to 0.57, though most of those resends come from the benchmark's skips.
+
 **What it does not gain.** At an island whose hosts miss every few seconds, an answer follows each change, which then costs what it did. The gain is for quiet islands and quiet hours, which is also what the benchmark measures.
 
 ## Seeds that stay stale
