@@ -74,6 +74,9 @@ About 700 more seeds of all kinds then found three more.
 | A giver's restore dropped long papers that were on their way, and the taker never signed the next deed (30100362, 30100674). | Once the giver's streams have begun anew since the offer, the next deed does not wait. |
 
 Other failures were the drawn operator's. It opened the suffix and added some other file, which nothing can check before the papers come, so it now adds the last export or waits. An export also brings the giver's new keys, and the statement with the papers may be signed by a retired one. The suffix then stays closed until the operator opens it, as its alarm asks, so no deed is carried in a seed that rotates keys.
+Nor is one carried that only its giver has. In seed 30200498 at 3fe26b09 that giver's disks went back, and the taker alone kept the deed, since an export's contents are not passed on. That is not mended.
+
+Two more failures were the check's. It held a giver to be needed for changes that it had made under a closed suffix, which are never sent (30200839). It now goes by the last sequence before those. It also took a restored holder's leap for a skip if the zone was listed ahead of its papers, though the records were the same (34121295).
 
 ## Papers that never come
 

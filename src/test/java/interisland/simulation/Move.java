@@ -105,6 +105,7 @@ final class Move implements Story {
         .flatMap(site -> zones.island(site).stream())
         .map(island -> island.directory().federation())
         .filter(known -> target.name().equals(known.holder(apex)) && !holds(target))
+        .skip(1) // a deed that only its giver has could be lost with that island's disks
         .findFirst();
   }
 

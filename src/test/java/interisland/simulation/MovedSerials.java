@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
@@ -31,7 +30,7 @@ final class MovedSerials {
   private final SideZones zones;
   private final Name apex;
   private final Map<Site, Long> reached = new HashMap<>();
-  private final Map<Site, Rr> soas = new HashMap<>();
+  private final Map<Site, Zone> held = new HashMap<>();
   private final Map<Site, Stay> stays = new HashMap<>();
 
   /** By island, the place in its log from which it has not held the zone, if it does not. */
@@ -42,6 +41,9 @@ final class MovedSerials {
 
   /** The islands that have changed the zone while their suffix was closed. */
   private final Set<Site> changers = new HashSet<>();
+
+  /** The sequence after which each island changed it so, unless it has been open there since. */
+  private final Map<Site, Long> closedAfter = new HashMap<>();
 
   private final Set<Site> opened = new HashSet<>();
   private @Nullable Zone last;
@@ -84,6 +86,12 @@ final class MovedSerials {
       if (island.suffixes().isClosed(apex)) {
         changers.add(site);
         unpublished |= !replaced;
+        closedAfter.compute(
+            site,
+            (_, old) ->
+                replaced ? null : Objects.requireNonNullElse(old, zone.head().sequence() - 1));
+      } else {
+        closedAfter.remove(site);
       }
       maySkip |= replaced && zones.hasRestored() && !followsLast(zone);
       last = zone;
@@ -105,9 +113,11 @@ final class MovedSerials {
     } else if (zone != null && zone.whole()) {
       long sequence = zone.head().sequence();
       Long before = reached.put(site, sequence);
-      boolean sameSerial = Objects.equals(soas.put(site, zone.soa()), zone.soa());
+      Zone old = held.put(site, zone);
+      boolean same =
+          replaced && old != null && (Objects.equals(old.soa(), zone.soa()) || isLeap(old, zone));
       zones.referee.require(
-          !replaced || before == null || sequence <= before || sameSerial || isExcused(site),
+          !replaced || before == null || sequence <= before || same || isExcused(site),
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
           () -> "%s skipped from #%d to #%d of %s".formatted(site.name(), before, sequence, apex));
     }
@@ -120,11 +130,19 @@ final class MovedSerials {
 
   /** Whether a zone begins with the records that it last had, at that serial or a later one. */
   private boolean followsLast(Zone zone) {
-    Ledger.Copy copy = new Ledger.Copy(zone, zone.head().digest());
-    if (last != null) {
-      copy = copy.withSerial(Serials.of(requireNonNull(last.soa())));
-    }
-    return last == null || Arrays.equals(copy.digest(), last.head().digest());
+    return last == null || hasRecordsOf(last, zone);
+  }
+
+  /** Whether a restored holder has only moved the serial on. No update repeats an address. */
+  private boolean isLeap(Zone old, Zone zone) {
+    return restored.contains(zones.world.site(zone.info().origin())) && hasRecordsOf(old, zone);
+  }
+
+  private static boolean hasRecordsOf(Zone old, Zone zone) {
+    Ledger.Copy copy =
+        new Ledger.Copy(zone, zone.head().digest())
+            .withSerial(Serials.of(requireNonNull(old.soa())));
+    return Arrays.equals(copy.digest(), old.head().digest());
   }
 
   private void forget(Site subscriber) {
@@ -143,7 +161,10 @@ final class MovedSerials {
       if (deed.holder().equals(machine.site.name())) {
         freeSince.remove(machine.site);
         forget(machine.site); // it takes the zone from a file
-        unpublished &= !island.state().leads() || island.suffixes().isClosed(apex);
+        if (island.state().leads() && !island.suffixes().isClosed(apex)) {
+          unpublished = false;
+          closedAfter.remove(machine.site);
+        }
       } else if (island.state().leads()) {
         freeSince.putIfAbsent(
             machine.site, new Bars.Place(island.state().epoch(), island.state().position()));
@@ -165,7 +186,7 @@ final class MovedSerials {
     }
     for (Site site : zones.world.sites().stream().filter(stay.subscribers::contains).toList()) {
       zones.referee.require(
-          reached.get(site) >= stay.last
+          reached.get(site) >= closedAfter.getOrDefault(giver, stay.last)
               || isExcused(site)
               || objection(authority, giver).isPresent(),
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
