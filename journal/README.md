@@ -13,6 +13,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [near-the-limit](near-the-limit.md) | what fails first near the highest rate, and the tuning that showed no gain |
 | [af-xdp](af-xdp.md) | taking queries by AF_XDP, and the worst day over veth pairs |
 | [lookups-first](lookups-first.md) | who gets the processors when they are full |
+| [which-seconds-fail](which-seconds-fail.md) | why whole days fail below short ones, the limit of sockets, and storms by AF_XDP |
 | [pauses-and-cores](pauses-and-cores.md) | the collector, inlining and eight cores, at the highest rate |
 | [cold-start](cold-start.md) | the first second of a gateway that starts under load |
 | [two-silent-gateways](two-silent-gateways.md) | which peers a round asks, and how long queries gather |

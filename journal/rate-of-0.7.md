@@ -25,7 +25,7 @@ No day gave a wrong answer or an older serial. Both searches were ended by the c
 - The mends of losses cost nothing that these days can show.
 - **The speed work has shown no gain on whole days.** Short days had read 424,000 to 459,000, against 336,000 to 356,000 without the ranks, and we expected whole days near 400,000. That guess was wrong.
 - The two builds ran on different guests, whose costs move by as much as the gain that we look for. NSD did the same on both. So a small gain or a small loss are both still possible.
-- A short day steers its rate down in a burst and measures 20 s. A whole day is judged by its worst 10 s. We have not yet found which seconds fail, and that is the next thing to look at.
+- A short day steers its rate down in a burst and measures 20 s. A whole day is judged by its worst 10 s. [A later entry](which-seconds-fail.md) finds which seconds fail.
 
 ## Other days of 025ccebb
 

@@ -10,17 +10,18 @@
 ///
 /// # Load
 ///
-/// A worker takes a batch of queries from the shared UDP socket, and runs one round of the read
-/// fence for them. A lone query is answered at once. Under a steady load, queries gather for up to
-/// 4 ms. While two gateways are silent that is 1 ms, since a client may have tried both first. Past
-/// saturation, a worker drops the queries that have waited over 12 ms, or less if rounds are slow,
-/// and counts them as `shed` in the metrics. Otherwise clients would ask again, and the doubled
-/// load would outlast its cause. A burst of up to 8,192 is normally answered whole.
+/// A worker takes one or two batches of queries from the shared UDP socket, and runs one round of
+/// the read fence for them. A lone query is answered at once. Under a steady load, queries gather
+/// for up to 4 ms. While two gateways are silent that is 1 ms, since a client may have tried both
+/// first. Past saturation, a worker drops the queries that have waited over 12 ms, or less if
+/// rounds are slow, and counts them as `shed` in the metrics. Otherwise clients would ask again,
+/// and the doubled load would outlast its cause. A burst of up to 8,192 is normally answered whole.
 ///
-/// In a rush, lookups and tickets get the processors first. Updates and a backlog then give way for
-/// up to a second at a time, and checkpoints for ten. That needs `LimitNICE=-10`, which the
-/// packaged service has. If a gateway may use exactly as many processors as it has `workers`, each
-/// UDP worker keeps to one of them.
+/// In a rush, lookups and tickets get the processors first. Updates then give way for up to a
+/// second, checkpoints for ten, and a backlog comes in more slowly. A node that is left behind puts
+/// its state loop first too. That needs `LimitNICE=-10`, which the packaged service has. If a
+/// gateway may use exactly as many processors as it has `workers`, each UDP worker keeps to one of
+/// them.
 ///
 /// # Limits
 ///
