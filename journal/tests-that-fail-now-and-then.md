@@ -52,7 +52,7 @@ On busy cores, `StoredBackupIT` once had its `upgrade` refused a connection. The
 | Tell the source to stop | It learns of the removal anyway, and what is under way would still come. |
 | **Drop them quietly if the number is a removed party's** | Chosen. The federation already marks those numbers, so that none is given again. |
 
-A removed party that goes on sending still raises `bad-bundles` at its neighbour, for ten minutes after its last bundle.
+A removed party that goes on sending still raises `bad-bundles` at its neighbour, for ten minutes after its last bundle. An independent check saw that for bundles that were only under way, with advice to compare federations. The alarm now says that the party was removed, and when it will clear.
 
 ## Races found by reading
 

@@ -35,7 +35,7 @@ A lab at first refused `via`, as its emulator had one direction for each pair. I
 
 Seed 30100050 exiled an island with two links until its plan had ended, and it never learnt the next. A party with no contact left answers its neighbour's invitation all the same, but that answer named no link. A real gateway would have sent it by the first in its config, whether or not that worked. Nor did it answer echoes, so the neighbour took both links for failed, and kept to the wide one.
 
-Such a party now answers each echo by its own link, and invitations by each link in turn. Answering by all links at once was the simpler rule, but the dear one would then pay for every invitation.
+Such a party now answers each echo by its own link, and invitations by each link in turn. Answering by all links at once was the simpler rule, but the dear one would then pay for every invitation. An independent check noted that no cap counts these answers, which lie outside every contact. That was so before, and each is about 100 bytes.
 
 ## An independent check
 

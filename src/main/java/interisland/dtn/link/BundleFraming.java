@@ -148,10 +148,14 @@ final class BundleFraming {
     }
     String from = topology.name(bundle.source().node()).orElse(null);
     if (from == null) {
+      String why =
+          topology.wasRemoved(bundle.source().node())
+              ? ", since it was removed. This clears ten minutes after its last bundle"
+              : "";
       doubts.accept(
           new Doubt(
               "unknown-party",
-              bundle.source() + " sends bundles but is not in the federation",
+              bundle.source() + " sends bundles but is not in the federation" + why,
               later -> later.name(bundle.source().node()).isEmpty()));
       return Optional.empty();
     }

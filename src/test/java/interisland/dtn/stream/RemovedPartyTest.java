@@ -61,6 +61,22 @@ class RemovedPartyTest {
   }
 
   @Test
+  void itsOwnNeighbourSaysThatItWasRemovedForTenMinutes() {
+    space.recording = true;
+    shop.write("mars", Channel.REQUEST, 1, 100);
+    assertThat(space.runUntil(() -> !space.recorded.isEmpty(), SECOND)).isTrue();
+    shop.destroy();
+    space.remove("shop");
+    space.run(SECOND);
+    space.deliver("earth", space.recorded.getFirst());
+    space.run(MINUTE);
+    assertThat(earth.alarms.active().toString()).contains("bad-bundles", "it was removed");
+
+    space.run(10 * MINUTE);
+    staysQuiet();
+  }
+
+  @Test
   void packetsForAndFromAPartyThatWasNeverKnownStillRaiseOne() {
     mars.write("shop", Channel.REQUEST, 1, 100);
     shop.write("mars", Channel.REQUEST, 1, 100);
