@@ -22,6 +22,9 @@ public interface ZoneEditor {
     /** As {@link ZoneEditor#redo}, but the work may go on after the call, and keep the array. */
     void redo(byte[] changes);
 
+    /** Whether the files are still being read. Changes may be given meanwhile. */
+    boolean isLoading();
+
     /** Waits for the load and for that work, and throws if either has failed. */
     void finish();
 

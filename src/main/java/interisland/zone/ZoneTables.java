@@ -369,6 +369,11 @@ public final class ZoneTables implements ZoneEditor {
       }
 
       @Override
+      public boolean isLoading() {
+        return !saved.isDone();
+      }
+
+      @Override
       public void finish() {
         queue.finish();
       }

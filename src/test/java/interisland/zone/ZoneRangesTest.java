@@ -136,9 +136,11 @@ class ZoneRangesTest {
       draft.redo(tables.takeChanges());
     }
 
+    assertThat(draft.isLoading()).isTrue();
     while (!unstarted.isEmpty()) {
       unstarted.remove().run();
     }
+    assertThat(draft.isLoading()).isFalse();
     draft.adopt();
 
     assertThat(digest(returning)).isEqualTo(digest(tables));

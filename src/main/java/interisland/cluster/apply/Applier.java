@@ -50,6 +50,7 @@ public final class Applier {
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final long RULING_MS = 100;
   private static final long IDLE_DRAFT_MS = 1000;
+  private static final long LOADING_MS = 100;
 
   private final DataFolder data;
   private final Environment environment;
@@ -352,6 +353,11 @@ public final class Applier {
 
   /** A node whose peers give it nothing, as when it is alone, still has a status to report. */
   private void watchDraft(Return way) {
+    if (state.isLoading()) {
+      // It has no status to report yet, so giving up on effects would gain nothing.
+      environment.state().schedule(LOADING_MS, () -> watchDraft(way));
+      return;
+    }
     long before = drafted;
     environment
         .state()

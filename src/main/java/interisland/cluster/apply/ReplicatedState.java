@@ -139,6 +139,10 @@ public final class ReplicatedState {
     return draft != null;
   }
 
+  boolean isLoading() {
+    return draft != null && draft.machine().isLoading();
+  }
+
   private void dropDraft() {
     Draft old = draft;
     draft = null;

@@ -21,6 +21,11 @@ public interface ReplicatedMachine {
     /** As {@link ReplicatedMachine#redo}. */
     void redo(byte[] changes);
 
+    /** Whether the checkpoint is still being read, on other threads. */
+    default boolean isLoading() {
+      return false;
+    }
+
     /**
      * Ends any loading or redoing that is still under way. It throws before anything is adopted.
      */

@@ -342,6 +342,11 @@ public final class IslandState implements ReplicatedMachine, StateContext {
       }
 
       @Override
+      public boolean isLoading() {
+        return next.isLoading();
+      }
+
+      @Override
       public void finish() {
         next.finish();
       }

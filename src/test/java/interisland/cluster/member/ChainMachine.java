@@ -48,6 +48,9 @@ public final class ChainMachine implements ReplicatedMachine {
   /** What happens on other threads while the next restore has yet to read its folder. */
   Consumer<Path> duringRestore = _ -> {};
 
+  /** Whether its drafts say that they are still being read. */
+  boolean loading;
+
   /** What happens while the machine reloads after effects. */
   public Runnable duringReload = () -> {};
 
@@ -197,6 +200,11 @@ public final class ChainMachine implements ReplicatedMachine {
       @Override
       public void redo(byte[] changes) {
         latest = changes;
+      }
+
+      @Override
+      public boolean isLoading() {
+        return loading;
       }
 
       @Override

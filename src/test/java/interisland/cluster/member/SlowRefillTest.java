@@ -40,6 +40,23 @@ class SlowRefillTest {
   }
 
   @Test
+  void aDraftWaitsForEffectsForAsLongAsItLoads() {
+    island.assertConverges();
+    Node follower = island.followers().getFirst();
+    follower.kill();
+    island.isolate(follower);
+    follower.start();
+    follower.machine.loading = true;
+
+    island.run(5000);
+    assertThat(follower.machine.position).isZero();
+
+    follower.machine.loading = false;
+    island.run(1500);
+    assertThat(follower.machine.position).isPositive();
+  }
+
+  @Test
   void stallsOfTheOneFollowerThatIsLeftCostNoElection() {
     island.assertConverges();
     island.followers().getFirst().kill();
