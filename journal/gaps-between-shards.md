@@ -40,7 +40,7 @@ With the sweep, gateways stayed under 2,100 MiB in a drain that was under way. O
 Calm shards had 1.5 to 4.5% of room, so all 1,400 MiB were replaced within about eight seconds, and each second of the collector's delay kept 170 MiB.
 
 The calm shards of a table of over about 800 MB now have from 1 to 13% of room, as busy ones have left at any moment. So a drain replaces them at its steady rate from the start. That costs 50 MiB while the table is calm.
-[The day](ten-times-apart.md) has the peaks with both changes.
+The same trial then peaked at 2,220 to 2,260. [A whole day](ten-times-apart.md#on-one-idle-machine) still misses the target, by what lies outside the tables.
 
 ## What is left
 

@@ -33,4 +33,4 @@ A damaged file is now found when the draft is finished, not when it is begun. It
 | having Jackson look at the stored types early | Not built: all of it is 0.19 s. |
 | refusing or dropping lookups until the view, where they are passed to a peer | Passing 50,000 a second takes most of a core. But in cold code a refusal costs over half as much, and silence would cost a stock resolver seconds. Left as it is. |
 
-That return took 4.1 s, on four cores that its peers shared. [The day](ten-times-apart.md) has the figures under load.
+That return took 4.1 s, on four cores that its peers shared. **Under load, [the day](ten-times-apart.md#on-one-idle-machine) still took 8.7 s,** with a quarter more to catch up with than before.

@@ -68,6 +68,8 @@ Chunks now travel on the tickets' connection, and the probes wait only in the ne
 | before, beside a busy origin | 1,500 | 11.9 | 15.6 |
 | after | 2,119 | 4.0 | 6.4 |
 
+[A whole day](ten-times-apart.md#on-one-idle-machine) showed little of that gain, as one thread's TLS was its limit.
+
 ## Effects had no pace
 
 A returning gateway asks for effects, which come a stretch of up to 3 MB at a time. TCP sends all that its buffer holds, so lookups at the leader waited behind them.

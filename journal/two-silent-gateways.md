@@ -23,7 +23,7 @@ That is now the rule for paths over 5 ms.
 
 ## Results
 
-These are `PeerChoiceTest`'s, in simulated time, with five gateways. No run on separate machines was made, so **the share of late lookups with two down is not measured.**
+These are `PeerChoiceTest`'s, in simulated time, with five gateways. [A run on separate machines](ten-times-apart.md) was too disturbed to tell, so **the share of late lookups with two down is not measured.**
 
 | | before | after |
 |---|---|---|
