@@ -74,6 +74,7 @@ That guess was wrong for the processes. Their CPU goes to the interpreter and th
 | Run the commands inside the test's JVM | Not built. It would save up to two fifths, and leave the launcher and the exit statuses untested. |
 | Three cores for two labs, or longer pauses in `eventually` | Not built. Either makes a test likelier to fail by chance. |
 | The serial collector and less inlining, for the simulated tests | 136 s of CPU became 96. Taken. |
+| The serial collector for the one test that has many threads too | Twenty seeds on four threads paused for 14 s of 80. With the parallel collector, which that test now has, they paused for 4 s of 52. |
 | **Run the simulated tests at idle priority, on any core** | Taken. No clock can fail them, and a lab's thread takes its core back at once. It frees a quarter of the queue. |
 | Compile without the lint, and lint in the pauses too | Taken. On four cores, the tests can start after 24 s of compiling, and not 86. |
 | Order the jobs by CI's times, and deal the two largest packages into three | Taken. Three jobs of 40 to 60 s had been the last to end. |

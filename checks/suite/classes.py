@@ -18,8 +18,8 @@ SIMULATED = re.compile(
     r"(simulation|replication|dtn\.(stream|directory)|origin|ticket|zone\.(delta|journal))\b"
 )
 
-# For so short a life, this collector and less inlining take a third less CPU.
-THRIFTY = "-XX:+UseSerialGC -XX:InlineSmallCode=700 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9"
+# For so short a life, less inlining and a simpler collector than G1 take a third less CPU.
+THRIFTY = "-XX:InlineSmallCode=700 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9"
 
 
 def find(patterns: list[str]) -> dict[str, Path]:
@@ -41,7 +41,10 @@ def jobs(classes: dict[str, Path], properties: list[str], reports: Path) -> list
     def job(name: str, selection: list[str], seconds: float, cores: int) -> Job:
         patient = bool(SIMULATED.match(name)) and not is_of_processes(name)
         cores = min(cores or (1 if patient else 2), len(os.sched_getaffinity(0)))
-        flags = [*THRIFTY.split(), f"-XX:ActiveProcessorCount={cores}"] if patient else []
+        collector = "-XX:+UseSerialGC" if cores == 1 else "-XX:+UseParallelGC"
+        flags = (
+            [*THRIFTY.split(), collector, f"-XX:ActiveProcessorCount={cores}"] if patient else []
+        )
         console = ["org.junit.platform.console.ConsoleLauncher", "execute", "--fail-if-no-tests"]
         console += ["--disable-banner", "--disable-ansi-colors", "--details=summary"]
         console += ["--include-classname=.*", f"--reports-dir={reports / name}"]
