@@ -413,6 +413,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         apex,
         name,
         (zone, entry) -> {
+          if (OverrideFilter.wouldLeak(replica, name, verdict, zone.zone().verdict(name))) {
+            throw new Refusal(Refusal.Reason.CONFLICT, name + " has been overridden meanwhile");
+          }
           zone.requireRoom();
           zone.note(name, standing.apply(entry));
           zone.hold(name, verdict);

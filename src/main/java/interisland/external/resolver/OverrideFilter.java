@@ -36,7 +36,8 @@ final class OverrideFilter {
    */
   static Judgement judge(
       StateContext replica, Name name, Inquiry.Finding finding, @Nullable Verdict held) {
-    List<List<Rr>> repeated = repeatedSets(replica, name, finding.verdict());
+    List<List<Rr>> repeated =
+        repeatedSets(replica, name, finding.verdict(), replica.clock().elapsed());
     if (repeated.isEmpty()) {
       return Judgement.REAL;
     }
@@ -49,6 +50,16 @@ final class OverrideFilter {
     return finding.witnessed() || !Overrides.has(replica.zones().snapshot(), name)
         ? Judgement.CONTRADICTION
         : Judgement.ECHO;
+  }
+
+  /**
+   * For a command: whether it would store an override anew. The leader may have judged the finding
+   * before it had applied an override that another gateway was already serving.
+   */
+  static boolean wouldLeak(
+      StateContext replica, Name name, Verdict verdict, @Nullable Verdict held) {
+    return repeatedSets(replica, name, verdict, replica.elapsed()).stream()
+        .anyMatch(set -> held == null || !holds(held, set));
   }
 
   private static boolean holds(Verdict held, List<Rr> set) {
@@ -64,12 +75,13 @@ final class OverrideFilter {
    * have an earlier one, and neither must leave the island. A resolver takes a set whole from one
    * server, so a set with any other record is real. It runs on the state loop.
    */
-  private static List<List<Rr>> repeatedSets(StateContext replica, Name name, Verdict verdict) {
+  private static List<List<Rr>> repeatedSets(
+      StateContext replica, Name name, Verdict verdict, long elapsed) {
     Zones zones = replica.zones().snapshot();
     List<Rr> own = Overrides.has(zones, name) ? Overrides.of(zones, name) : List.of();
     Predicate<Rr> overrides =
         record ->
-            FormerOverrides.includes(replica, record)
+            FormerOverrides.includes(replica.store(), record, elapsed)
                 || own.stream()
                     .anyMatch(
                         each ->

@@ -47,9 +47,9 @@ public final class FormerOverrides {
     }
   }
 
-  /** For the leader: whether a cache may have this record, at any TTL, from an earlier override. */
-  public static boolean includes(StateContext replica, Rr record) {
-    return until(replica.store(), key(record)) >= replica.clock().elapsed();
+  /** Whether a cache may have this record from an earlier override, at this elapsed time. */
+  public static boolean includes(Store store, Rr record, long elapsed) {
+    return until(store, key(record)) >= elapsed;
   }
 
   /**

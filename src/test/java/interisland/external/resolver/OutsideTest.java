@@ -686,6 +686,26 @@ class OutsideTest {
     assertThat(outside.standings().getFirst().way().staleAfterMs()).isEqualTo(400_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFindingThatAnOverrideOvertakesIsNotStored(boolean ended) {
+    fetch(mars, "other.earth.");
+    Name name = Name.of("other.earth.");
+    Verdict before = earth.zone("earth").verdict(name);
+    String echo = "other.earth. 60 IN A 10.6.6.6";
+    override(echo);
+    if (ended) {
+      endOverride("other.earth.");
+    }
+    var found = new Verdict(Verdict.Kind.EXISTS, List.of(RecordText.parse(echo)), List.of());
+
+    var stored = earth.replica.state.propose(new OutsideCommand.Resolved(APEX, name, found));
+    world.settle();
+
+    assertThat(stored).isCompletedExceptionally();
+    assertThat(earth.zone("earth").verdict(name)).isEqualTo(before);
+  }
+
   private void override(String text) {
     Rr record = RecordText.parse(text);
     earth.replica.await(outside.fetchBeforeOverride(record.owner()));
