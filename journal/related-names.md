@@ -45,3 +45,7 @@ A watch stores its *root*, the name that was asked for. The count has a row only
 It tried pins and related names behind a hub, into a hidden zone, and with a real 0.6 on either side, and found no defect. It did not try moves, restores or caps, and did not read the packing or the state off the heap.
 
 Seed 20101209 broke `RELATED_IS_BOUNDED`, and the check was wrong. A hub gave up a whole copy and kept a pinned name, for which no request had ever left. Such a name now counts as one request.
+
+## A request that overtakes an `unsubscribe`
+
+In seed 30300319 at 0df4812a, an island gave up a whole zone and missed in it at once. The origin still took the zone to be whole there, and skipped the related names. A request shows that its own zone is not whole, so those are now sent, as that zone's keys already were. Related names in another zone that was given up at the same time still take a second trip.

@@ -68,3 +68,7 @@ In seeds 20101168, 20101267 and 20101442 a zone stays stale while daily caps bin
 ## A wildcard's record crossed once for each name
 
 In seed 20300005 at 6dca467d, a wildcard with 600 held names changed all the time, on a link of 36 kbit/s that lost a quarter of its datagrams. A miss in that zone waited 2,000 s for its seal, behind 510 kB of changes. They were the same 500 bytes over and over: a section referred back only to records of up to 96 bytes, so that it could not expand far. The limit is now on the sum, 512 KiB a section. 200 such names take 2.6 kB, and took over 100 (`PackedRepliesTest`).
+
+## The independent check
+
+It ran upkeep to an island of 0.6, a wildcard of 40 kB under 60 names, and sharing across restores, all on real processes, and found no fault. It made three remarks by reading, which stand. Upkeep is hastened only by a packet for the same neighbour, so a reply that takes another way can wait up to 0.4 of a round trip behind a lost change. The limit on repeats is for each section, not for a reply. And the collection that frees a fetcher's notes stops a gateway that runs the serial collector.

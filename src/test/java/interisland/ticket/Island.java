@@ -81,6 +81,10 @@ public final class Island implements ZoneLists {
   public final Set<String> followed = new TreeSet<>();
   public final Set<Name> forked = new TreeSet<>();
   public final Set<Name> listed = new TreeSet<>();
+
+  /** The own zones that other islands are believed to hold whole. */
+  public final Set<Name> heldWhole = new TreeSet<>();
+
   public long adoptedEpoch = LocalReplica.EPOCH;
   public long clockErrorMs;
   private final String name;
@@ -154,6 +158,11 @@ public final class Island implements ZoneLists {
   @Override
   public boolean isForked(Name apex) {
     return forked.contains(apex);
+  }
+
+  @Override
+  public boolean isHeldWhole(Name apex, String island) {
+    return heldWhole.contains(apex);
   }
 
   @Override

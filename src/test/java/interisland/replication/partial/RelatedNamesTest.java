@@ -182,6 +182,18 @@ class RelatedNamesTest {
     return rows.size();
   }
 
+  @Test
+  void aRequestThatOvertakesAnUnsubscribeBringsItsOwnZonesNames() {
+    earth.create("host.earth.", "mx.host.earth. 60 IN A 192.0.2.1");
+    earth.create("earth.", MX);
+    earth.heldWhole.addAll(List.of(Name.of("earth."), Name.of("host.earth.")));
+
+    fetch("corp.earth");
+
+    assertThat(holds("_dmarc.corp.earth")).isTrue();
+    assertThat(earth.partials.relatedNames()).as("none of the other zone's").isEqualTo(2);
+  }
+
   private void fetch(String name) {
     String ticket = mars.ask(name);
     world.settle();
