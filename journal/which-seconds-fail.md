@@ -86,3 +86,9 @@ A socket's queue is shortened in an overload, so that the kernel does the droppi
 | and dropped queries do not count as a worker's work | | 35, 11 |
 
 The last two are within the noise, and were left out. That core is near its limit even when warm. **No whole day has run with short queues,** and no peer ran beside these days.
+
+## What an independent check tried
+
+It sent 100,000 lookups a second to each of two gateways, killed one, and read each of 2,044 updates back. Recorded runs of an overload by AF_XDP and of operators' orders broke no rule. It did not try a rush during a drain.
+
+It found that a test of refusals failed on busy cores. We had seen that once, blamed the second worker's room, and sent more queries. The larger cause was that the test yielded after each query, and so took long enough for the gateway to earn room for them all.

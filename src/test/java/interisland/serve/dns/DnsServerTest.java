@@ -125,7 +125,10 @@ class DnsServerTest {
         // A stall brings in the second worker. Both rooms and the waiters then hold four of these.
         for (int i = 0; i < 5 * PassingRoom.MOST; i++) {
           DnsClient.send(client, SOA);
-          Thread.sleep(i % 32 == 0 ? 1 : 0);
+          // Even a sleep of 0 yields, and the node earns room for waiters as time passes.
+          if (i % 32 == 0) {
+            Thread.sleep(1);
+          }
         }
         assertThat(DnsClient.receive(client).getRcode()).isEqualTo(Rcode.REFUSED);
       } finally {
