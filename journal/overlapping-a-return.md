@@ -34,3 +34,11 @@ A damaged file is now found when the draft is finished, not when it is begun. It
 | refusing or dropping lookups until the view, where they are passed to a peer | Passing 50,000 a second takes most of a core. But in cold code a refusal costs over half as much, and silence would cost a stock resolver seconds. Left as it is. |
 
 That return took 4.1 s, on four cores that its peers shared. **Under load, [the day](ten-times-apart.md#on-one-idle-machine) still took 8.7 s,** with a quarter more to catch up with than before.
+
+## An independent check
+
+It edited, hid, removed and added large zones while a gateway was away, killed it early in its return, and damaged its files. Every export equalled its model. It did not try the sweep or a slow network. By reading, it found three things.
+
+- Four writers could each hold a huge name on a small heap. A table with a shard of over 1 MiB now has one.
+- The smaller [send buffer](paced-refills.md#effects-had-no-pace) is chosen by one timing of the connection. A busy moment leaves it off, and a path that grows longer keeps it. That is left.
+- A draft that is dropped goes on loading beside the next, so the zones can be in memory twice for a while. That is left too.

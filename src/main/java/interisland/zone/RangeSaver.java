@@ -41,9 +41,6 @@ final class RangeSaver {
   /** A file of changes below this share of the zone goes into the next, so that files stay few. */
   private static final int SMALL_FILE_DIVISOR = 128;
 
-  /** Several shards of this size fit the smallest heap together. */
-  private static final int HEAVY_BYTES = 1 << 20;
-
   private static final int FRAME_BYTES = 64 << 10;
 
   /** What becomes of one range. Without changed slots for each shard, it is renewed. */
@@ -88,7 +85,7 @@ final class RangeSaver {
   static ZoneRanges save(HeldShards table, byte[] description, Path main, @Nullable Path previous)
       throws IOException {
     TableFiles.Saved last = table.files.begin(table.version);
-    boolean heavy = table.shards.stream().anyMatch(shard -> shard.capacity() > HEAVY_BYTES);
+    boolean heavy = table.shards.stream().anyMatch(Shard::isHeavy);
     RangeSaver saver = new RangeSaver(table, description, main);
     ZoneRanges saved =
         last == null || previous == null

@@ -51,6 +51,9 @@ final class Shard {
   /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
   private static final int TAG_BITS_IN_SLOT = 6;
 
+  /** Several shards of this size fit the smallest heap together. */
+  private static final int HEAVY_BYTES = 1 << 20;
+
   private static final int MAX_IDLE_BYTES = 512;
   private static final int ENTRIES_A_DELETED_ONE = 12;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
@@ -194,6 +197,11 @@ final class Shard {
   /** Whether the shard was made with more room than a calm table needs. */
   boolean isRoomy() {
     return capacity - packedEnd > ShardImage.calmRoom(packedEnd, depth);
+  }
+
+  /** Whether only one such shard at a time should pass through the heap. */
+  boolean isHeavy() {
+    return capacity > HEAVY_BYTES;
   }
 
   static int capacityIn(byte[] block) {

@@ -156,7 +156,7 @@ final class TableWriter {
   List<TableWriter> parts() {
     if (parts.isEmpty() && mayOverwrite() && next.layout().depth() >= LEAST_SHARED_DEPTH) {
       List<Shard> all = next.layout().shards();
-      int count = Math.min(PARTS, all.size());
+      int count = all.stream().anyMatch(Shard::isHeavy) ? 1 : PARTS;
       for (int i = 0; i < count; i++) {
         List<Shard> some = all.subList(all.size() * i / count, all.size() * (i + 1) / count);
         parts.add(new TableWriter(next.at(next.version(), new ShardMap(some, 0)), room));
