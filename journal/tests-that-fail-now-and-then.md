@@ -77,3 +77,9 @@ The log now keeps each statement's digest, and reads a row only for a true rival
 | now | 73 MiB | 76 MiB |
 
 The peak is now the check of the first copy's signature, for which the JDK makes two more copies. Only an Ed25519 of our own would avoid those.
+
+## A fixed seed met an older bug
+
+Other changes shift what the fixed seeds draw. Seed 132 then had an island deny a name of its primary's under `primary-behind`. This was a bug of the product, and a wrong answer.
+
+The leader had logged the names that the refused version adds. Then the change from an earlier check, which had been held up, reached the log, and took those names away as any new version does. The leader remembered having logged them, and for an hour did not do so again. What it remembers now counts only while the zone's SOA is the same and the log still has those names. Refusing the late change was the other way, but it is a true version of the primary's.

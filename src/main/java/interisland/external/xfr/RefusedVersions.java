@@ -31,8 +31,8 @@ final class RefusedVersions {
   /** A primary's records can change under one SOA, so it is copied again after this long. */
   private static final long TRUSTED_MS = Duration.ofHours(1).toMillis();
 
-  /** What the log was last told. The SOA is null if the primary gave no copy. */
-  private record Finding(@Nullable Rr soa, List<Name> names, long at) {}
+  /** What the log was last told. The primary's SOA is null if it gave no copy. */
+  private record Finding(@Nullable Rr soa, @Nullable Rr ours, List<Name> names, long at) {}
 
   private final StateContext replica;
   private final Upstream upstream;
@@ -60,23 +60,31 @@ final class RefusedVersions {
     if ((!source.catalog() && (ours == null || ours.info().withheld())) || stands(last, check)) {
       return completedFuture(true);
     }
+    Rr held = ourSoa(source);
     return check
         .anyCopy()
         .thenComposeAsync(
             theirs ->
                 (source.catalog() ? newMembers(theirs, source) : newNames(ours, theirs))
-                    .thenApply(names -> new Finding(theirs.soa(), names, check.beganAt)),
+                    .thenApply(names -> new Finding(theirs.soa(), held, names, check.beganAt)),
             replica.loop())
-        .exceptionally(_ -> new Finding(null, unknown(source, last), check.beganAt))
+        .exceptionally(_ -> new Finding(null, held, unknown(source, last), check.beganAt))
         .thenComposeAsync(found -> tell(source, found, last), replica.loop());
   }
 
-  private static boolean stands(@Nullable Finding last, Check check) {
+  /** An earlier check's change may reach the log late, and end what the log was told. */
+  private boolean stands(@Nullable Finding last, Check check) {
     return last != null
+        && Objects.equals(last.ours, ourSoa(check.source))
+        && last.names.isEmpty() != upstream.isLacking(check.source.apex())
         && check.copy == null
         && check.offered != null
         && check.offered.soa().equals(last.soa)
         && Math.abs(check.beganAt - last.at) < TRUSTED_MS;
+  }
+
+  private @Nullable Rr ourSoa(Source source) {
+    return upstream.standing(source, replica.zones().snapshot()).soa();
   }
 
   /** Without a copy, a zone may lack any name. Nothing tells where a catalog's members may be. */

@@ -99,6 +99,20 @@ class PrimaryBehindTest {
   }
 
   @Test
+  void theyAreLoggedAgainIfAnEarlierChecksChangeComesLate() {
+    long before = rig.replica.state.clock().now();
+    rig.serve("earth.", 9, "a.earth. 60 IN A 10.0.0.1");
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking).containsKey(EARTH);
+
+    rig.order(new UpstreamCommand.Advance(rig.upstream.source(EARTH), 10, new byte[0], before));
+    rig.notifyOf("earth.");
+
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    assertThat(rig.lacking.get(EARTH)).containsExactly(Name.of("a.earth."));
+  }
+
+  @Test
   void theAlarmComesOnlyWithThem() {
     rig.refusesLacking = true;
     rig.serve("earth.", 9, "a.earth. 60 IN A 10.0.0.1");
