@@ -59,3 +59,5 @@ On a guest at a load of 60 to 120, each gateway had one core and all else shared
 | with the first two options | 11, 22, 0, 0, 201, 74, 1,103, 216, 16,955, 534 |
 
 Late lookups varied from 0.3 to 96% with the guest's other work, for both, so those runs say nothing of them.
+
+An independent check noted that 40 ms is twice a retrying client's patience. So for 2 s after one slow answer, each short spell behind has that gateway's queries asked again elsewhere. A second asking costs less than passing does, so the limit stays. The state loop's priority has no test; that check saw it on real processes.

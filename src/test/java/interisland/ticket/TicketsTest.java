@@ -152,6 +152,30 @@ class TicketsTest {
   }
 
   @Test
+  void roundsAreLargerOnlyBehindManyAddresses() {
+    world.link(false);
+    mars.ask("first.earth");
+    world.settle();
+    assertThat(largestRound(2)).isEqualTo(128);
+    assertThat(largestRound(100)).isEqualTo(512);
+  }
+
+  private int largestRound(int hosts) {
+    mars.replica.stalled = true;
+    IntStream.range(0, 2000)
+        .mapToObj(
+            i ->
+                mars.desk.issue(
+                    host(i % hosts), Name.of(i + "-" + hosts + ".earth"), Type.A, false))
+        .toList()
+        .forEach(mars.replica::await);
+    return mars.replica.await(mars.tickets.journaled()).stream()
+        .mapToInt(JournalBatch::count)
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
   void aRepeatedQuestionNeedsNoLogUntilItsTicketIsAnswered() {
     new Island(world, "luna");
     world.link(false);
