@@ -35,6 +35,18 @@ class PackageIT {
         .doesNotExist();
   }
 
+  /** A machine's image may be started on a processor with fewer instructions. */
+  @Test
+  void itsCacheForCommandsHoldsNoMachineCode() {
+    var _ = interisland(elsewhere, "--version").ok();
+    assertThat(elsewhere.resolve("lib/command.aot")).exists();
+    String logged = "INTERISLAND_JAVA_OPTIONS=-Xlog:aot+codecache*=debug";
+    Path launcher = elsewhere.resolve("bin/interisland");
+    assertThat(Shell.run("env", "-u", "INTERISLAND_LIB", logged, launcher, "--version").ok())
+        .contains("interisland")
+        .doesNotContain("AOT code entries");
+  }
+
   @Test
   void itsProgramsShareOneRocksDb() throws IOException {
     assertThat(Files.size(archive)).isLessThan(130_000_000);
