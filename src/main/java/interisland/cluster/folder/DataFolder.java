@@ -116,7 +116,8 @@ public final class DataFolder {
 
   /**
    * The size of the stores' write-ahead files, which a start writes again. A checkpoint's count
-   * twice, as they are packed more tightly than the table that is made of them.
+   * twice, as they are packed more tightly than the table that is made of them. Where they are
+   * packed far more tightly still, that table is small enough for the reserve's margin.
    */
   public long recentBytes() {
     return writeAheadBytes(Stream.of(log, logTwin.folder()))
