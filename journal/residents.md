@@ -38,6 +38,7 @@ Later runs, on seeds that were not used while building:
 | seed, scale | sharing | one trip | no trip to Earth, beside the ideal |
 |---|---|---|---|
 | 52 and 63, 1 and 3 | no | 99.4% to 99.7% | equal to the ideal alone at every island, also in the conjunction |
+| 74, 0.4, with 60% revisits and the popular names preloaded | no | 99.05% | at or above the ideal alone |
 | 41, 1 and 3 | yes | 99.8% | the distant island is 0.25 and 0.17 points under the ideal on ordinary days, and 0.69 and 0.67 in the conjunction |
 
 Without sharing, the mean of trips to Earth equals the ideal's, so the jobs that take two trips seem to take one of them only to their hub.
