@@ -171,12 +171,7 @@ final class Passing {
     }
     if (answer.number() > dequeued) {
       dequeued = answer.number();
-      long took = loop.nanos() - passed.since();
-      prompt = took < CONGESTED_NANOS / 2;
-      // A node that is still catching up may be passing misses here, which wait for their tickets.
-      if (inOrder && register.mayAnswer() && !register.catchingUp()) {
-        register.passingTime.took(took, loop.nanos());
-      }
+      prompt = loop.nanos() - passed.since() < CONGESTED_NANOS / 2;
     }
     lastAnswerer = sender;
     lastAnswerAt = loop.nanos();

@@ -38,6 +38,9 @@ final class Register {
    */
   private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How long the floor may be above the newest view before queries go to a peer. */
+  private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   /** A starting node that trails its peers by less has caught up. They may never wait for it. */
   private static final long NEARLY_LEVEL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -57,7 +60,6 @@ final class Register {
   final long selfId;
   final int selfPlace;
   final SenderFolders folders;
-  final PassingTime passingTime = new PassingTime();
 
   private final String self;
   private final Function<Member, String> addresses;
@@ -493,6 +495,6 @@ final class Register {
 
   boolean leftBehind(long now) {
     long since = behindSince;
-    return since != NOT_BEHIND && now - since >= passingTime.patienceNanos(now);
+    return since != NOT_BEHIND && now - since >= BEHIND_NANOS;
   }
 }

@@ -12,14 +12,13 @@
 ///   with Extended Error 14, HTTP 503. Answers resume within 100 ms of a majority's return.
 /// - A change is applied: Its view is offered once a majority and every responsive peer have built
 ///   it. A peer may lag by 3 s, or by 20 ms if a client awaits the view.
-/// - A node is left behind: It waits 2 ms, or up to 40 if passed queries have lately taken that
-///   long. Then it passes UDP queries to a peer that is ahead, and sends lost ones again. Misses
-///   have a room of their own. If the peer has no room, or gives no answer in 100 ms, a burst of
-///   1,024 may wait 250 ms for the view, and the rest are refused. HTTP, transfers and TCP wait up
-///   to 5 s for the view, unless the node is cut off from its leader or removed. Once they would be
-///   refused, `/healthz` fails until the node is within half a second of its peers. The peer that
-///   answers its queries is not behind, and so passes. While all peers answer its pings, the log's
-///   silence counts as a cut only after 3 s.
+/// - A node is left behind: After 2 ms it passes UDP queries to a peer that is ahead, and sends
+///   lost ones again. Misses have a room of their own. If the peer has no room, or gives no answer
+///   in 100 ms, a burst of 1,024 may wait 250 ms for the view, and the rest are refused. HTTP,
+///   transfers and TCP wait up to 5 s for the view, unless the node is cut off from its leader or
+///   removed. Once they would be refused, `/healthz` fails until the node is within half a second
+///   of its peers. The peer that answers its queries is not behind, and so passes. While all peers
+///   answer its pings, the log's silence counts as a cut only after 3 s.
 /// - A node's state is found to be wrong: It refuses until it has a view from after its refill. It
 ///   also refuses while its zones are in dispute. It still counts in its peers' rounds, which need
 ///   only its floor. It can also read the voters, so members can be changed.
