@@ -45,8 +45,8 @@ A profile of those seconds had each core full. A fifth was interpreted code, a s
 
 | option | verdict |
 |---|---|
-| **Wait for the own view as long as passed lookups have lately taken,** from 2 to 40 ms | Chosen. Quick peers are still turned to at once, and no gateway needs to know that another is cold. A fixed 60 ms in the first seconds would slow a gateway that returns to warm peers. |
-| **The state loop at the workers' priority** for 6 s after a gateway has joined | Chosen. With the first, the fence thread took 4 to 7%. |
+| **Wait for the own view as long as passed lookups have lately taken,** from 2 to 40 ms | Built (c5b3e018), and taken out. Quick peers are still turned to at once, and no gateway needs to know that another is cold. A fixed 60 ms in the first seconds would slow a gateway that returns to warm peers. |
+| **The state loop at the workers' priority** for 6 s after a gateway has joined | Built (9c780800), and taken out. With the first, the fence thread took 4 to 7%. |
 | **More kinds of request in the rehearsal** for the start-up cache | Chosen. About 300 classes were loaded or linked under load, which was 4% of the CPU, much of it on the state loop. Those for passing still are. It was not timed alone. |
 | a made-up island that issues and folds tickets | Not built. It would cover a third of the cold code. A starting gateway has no idle time, so it would put off the first answer by over a second, in which every lookup fails. |
 | less inlining in the quick compiler; no counting while the other compiler has work; a low priority for that one | No gain that two runs each could show. |
@@ -60,4 +60,7 @@ On a guest at a load of 60 to 120, each gateway had one core and all else shared
 
 Late lookups varied from 0.3 to 96% with the guest's other work, for both, so those runs say nothing of them.
 
-An independent check noted that 40 ms is twice a retrying client's patience. So for 2 s after one slow answer, each short spell behind has that gateway's queries asked again elsewhere. A second asking costs less than passing does, so the limit stays. The state loop's priority has no test; that check saw it on real processes.
+**On the idle machine they gained nothing.** With both, the first 10 s had 13.6, 8.8, 7.8 and 6.3% late, and 9,600 to 20,800 refusals, where seven runs had had 5,000 to 19,000.
+Kills in turn had 40.9, 0.97 and 55.5% late, where six earlier runs had had 0.07 to 27. Other changes lay between those builds, so that may have another cause. An independent check had also noted that 40 ms is twice a retrying client's patience.
+
+Our own rig had misled us, probably because its other islands and its clients starved on their one core, and so gave the gateways less to do. **The target of 1% is missed.** A cold core is simply full, so what is left to try is less work in those seconds, and not another order.
