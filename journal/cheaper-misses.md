@@ -129,6 +129,6 @@ The counting code lies in some 70 classes, half of them the JDK's, so thresholds
 
 **Overload.** With 83,000 misses a second offered to one core, a dropped one cost about 2 µs, two thirds of it in the kernel. That leaves little to gain.
 The first form of `overload_makes_every_ticket_late` takes its capacity from one address, whose refusals count. So it asks for about all the tickets that the core can give, and passes or fails by chance. Our copy still uses two addresses.
-We tried offering it the first form's load as well. Its generator fell behind both times, on a busy guest, so that was not kept. The first form gave 0.41 of a supposed 92,000 there, which is 38,000 tickets a second on time.
+We tried offering it the first form's load as well. Its generator fell behind both times, on a busy guest, so that was not kept. The first form gave 0.41 of a supposed 92,000 there, which is 38,000 tickets a second on time. Later it passed, with 0.57 of 63,000, and our copy with 1.29 of 27,700.
 
 An independent check ran two small worst days in which half of the lookups missed, with a gateway killed in each. Their 111,000 tickets were each in one inbox, and right. It found no test of the larger rounds or of the forecast's age, and both now have one.
