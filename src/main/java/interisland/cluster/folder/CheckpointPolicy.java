@@ -17,11 +17,21 @@ public record CheckpointPolicy(
    */
   public static final CheckpointPolicy DEFAULT = new CheckpointPolicy(32 << 20, 30, 128 << 20);
 
+  private static final long MANY_CORES_REPLAY_MS = 200;
   private static final int REPLAY_NANOS_A_BYTE = 7;
   private static final long MAX_REPLAY_NANOS = 4_000_000_000L;
 
   public CheckpointPolicy(long logBytes, long replayMs, long keptLogBytes) {
     this(logBytes, replayMs, keptLogBytes, ZoneTables.LARGE_NAMES);
+  }
+
+  /**
+   * For a machine with this many cores. More of them compile and answer beside the redoing, so a
+   * start can afford more, and a fleet's headquarters then writes far fewer checkpoints.
+   */
+  public CheckpointPolicy onCores(int cores) {
+    long least = Math.min(replayMs * cores, MANY_CORES_REPLAY_MS);
+    return new CheckpointPolicy(logBytes, Math.max(replayMs, least), keptLogBytes, largeZoneNames);
   }
 
   /**
