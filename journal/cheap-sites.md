@@ -70,3 +70,5 @@ RocksDB now compresses that file with zstd. The next run gave 2.24 for that row 
 | Fewer entries for a return | The simulation shows about ten for each: silence ended, two for the directory, the site's packets and our acknowledgements. Joining them would save a quarter. |
 
 A site's idle bytes were 1.36 and 1.44 times, against a limit of 1.5. The simulation gives both sizes 470 bytes a minute. The difference is about one heartbeat, which may or may not fall in the script's minute.
+
+The script passed again once the streams' rows had lost their names, with 2.72 for the returns. It needs about a core for every three sites, so it is not among the checks that run on four.

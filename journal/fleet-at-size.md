@@ -115,3 +115,29 @@ While updates streamed, the state loop was 54% busy and the link's thread 62%. T
 | 13% | The polls of every tenth of a second visit every site. | none |
 
 In the simulation, with 1,000 sites and 200 updates, these took the leader's state loop from 2.4 s to 1.6, and its longest task from 38 ms to 21. That was one run each on busy cores, before the second asking was removed. They were not timed apart.
+
+### With those mends
+
+The sixth run had `--one-popular` and no profiler. Its machines had other processors, and the leader's host withheld nothing while updates streamed. **So its gain in time is not all ours.**
+
+| | target | 5 | 6 |
+|---|---|---|---|
+| an update is acknowledged, ms at p50 and p99 | 50 at p99 | 63, **285** | 32, **105** |
+| the same beside 1,714 silent sites, which had been 23 and 48 on 0.6 | 50 at p99 | | 32, **83** |
+| written for the burst, MB | 3 times that for 30 sites | **41** | **69** |
+| an idle minute, MB | | 16 | 23 |
+| the last miss after the kill among the 21, from 9.6 kbit/s up, past a round trip of 0.7 s | 3 s | 2.6 | 2.9 |
+| the same among all, whose machines are crowded | | **4.8** | **3.9** |
+| the same at 2.4 kbit/s, among the 21 | | **3.8** | **4.1** |
+| the last returning site is current, s at 2 Mbit/s and at 2.4 kbit/s | | | 8, 138 |
+
+0.6 wrote 3.1 MB with 30 sites, so the burst is 13 and 22 times that. Thirty were not run again, and would now write less.
+The slower updates beside silent sites were not traced. The leader then used 59% of a core while idle, against 26% on 0.6.
+
+**Neither run reached its closing check,** which reads every ticket and reports any wrong answer. The sixth had waited in it for a minute when its time was up. The site that 172 had asked did get its backlog, which it had not in the first run.
+
+**The writes rose** because the least work for a checkpoint had meanwhile gone [from 200 ms to 30](returns-on-one-core.md). An idle minute had seven checkpoints in place of one, and each copies up to 2 MB of write-ahead file. It is now 30 ms for each core, up to 200. That was not run at this size.
+
+The link's thread is now the busiest, at 74% while updates stream, and collections take the gateway a fifth of a core. Those come next, and then the heartbeats' signatures.
+
+The first attempt at this run broke off when the emulator died of an illegal instruction. The commands' start-up cache held machine code for the processor that had made it. It no longer does, and a command starts as quickly.

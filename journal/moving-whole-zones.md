@@ -193,3 +193,27 @@ A hundred bytes a name is out of reach while each name is a request, a reply and
 ### A restore
 
 Its profile is still flat: reading the replaced folder 21%, renewing the serials and histories 30%, listing the zones 14%, and collections 9% of the time. Nothing was changed.
+
+### On an idle machine
+
+8884921d and b6567d98 ran in turn, three times each, with six jobs at once on four or eight cores each. The host starved the third run of 0.6.
+
+| seconds, and times Knot's | target | 0.6 | now |
+|---|---|---|---|
+| `zone add` | 3 | 5.6, 5.3, 9.4 (3.7, 4.9, 5.0) | 4.0, 4.1, 3.7 (**3.8, 3.9, 3.1**) |
+| AXFR in | 3 | 4.4, 4.4, 7.6 (3.2, 5.7, 5.1) | 3.3, 3.4, 3.2 (**3.8, 4.0, 4.2**) |
+| re-signing | 3 | 6.8, 7.9, 12.9 (4.5, 4.0, 5.4) | 5.5, 4.6, 4.5 (**3.4**, 2.9, 2.8) |
+| its writes, times Knot's | 3 | 2.7 | **3.6, 3.7, 3.6** |
+| first copy | 5 | 5.3, 4.9, 8.5 (6.1, 6.4, 6.0) | 5.0, 5.1, 4.4 (**6.5, 5.9, 6.5**) |
+| its writes, times the AXFR | 4 | 2.5 | 4.0, **4.1**, 4.0 |
+| AXFR out, times Knot's CPU | 2 | 1.6, 1.7, 1.2 | 1.6 |
+| restore, times `form` | 1.5 | 1.7, 2.1, not ended | **2.0**, 1.4, **1.9** |
+
+A re-signing's added writes are [the log's twin](log-twin.md), and a first copy's probably are too. No thread of a first copy was over half busy on four cores, and what limits it on eight is not known.
+
+The job that preloads 300,000 names and drops them ran out of its 72 s all three times, and on 0.6 once. Preloading is most of that job, and is probably what has slowed. On busy cores, one run each, this file's last changes took the drop from 30 s to 16, and its writes from 328 MB to 116 at the holder and from 199 to 141 at the origin. 0.6 took 10 s on the idle machine, and wrote 280 and 200 MB.
+
+### An independent check
+
+It read these changes and those of [the streams' rows](fleet-at-size.md#the-day-again-on-07), and found no fault. Three gateways that were upgraded from 0.6 dropped 6,000 of 6,600 pins while their leader was killed, and kept exactly the others. One expired signature among 60,000 raised the alarm in 4 s.
+It noted that an origin which keeps re-signing a huge zone reads most of it again at each look. It also found that a start can write ten times a well-packed write-ahead file, which the reserve's margin covered.

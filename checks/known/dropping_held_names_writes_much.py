@@ -1,5 +1,5 @@
 """Input: An island holds 100,000 names on demand, and drops them all with one order (`bench/bulk --jobs held`).
-Gap: Both ends write far more for each name than its size. With a million names that is about 1 GB each.
+Gap: Both ends write far more for each name than its size. That is 400 to 500 bytes at each.
 Right: Neither end writes over 100 bytes a name, which is three times a name's length.
 Run from the root of a checkout. Exits 1 while the gap is there."""
 

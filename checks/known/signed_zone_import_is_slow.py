@@ -1,10 +1,10 @@
 """Input: A signed zone of 200,000 names (800,000 records) enters a lone gateway by `zone add`, and
 then by `primary add` from Knot.
-Gap: The AXFR takes five to seven times as long as Knot's. The file takes three to four and a half
-times as long as Knot needs to load it.
+Gap: The AXFR takes about four times as long as Knot's, and at times more. The file takes three
+to four times as long as Knot needs to load it.
 Right: Each takes at most 4 times Knot's time in the same run.
-Cause: The zone is built once to check it, and again from the log. The second begins only
-once the first has ended.
+Cause: The zone's parts go through the log only once it is built and checked, in code that a
+fresh process has yet to compile.
 Run from the root of a checkout. Exits 1 while the gap is there."""
 
 from rig import *
