@@ -222,6 +222,28 @@ class OddMovesTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(titan);
   }
 
+  /** Earth has not heard of Luna's tail, so its own does not lead there. */
+  @Test
+  void aSubscriberThatIsGivenTheSuffixFetchesEveryTailFirst() {
+    startWithTitan();
+    Island titan = sea.islands.get("titan");
+    edit(earth, 2);
+    move(earth, luna);
+    edit(luna, 2);
+    sea.network.open =
+        (from, to) -> !(from.equals("luna") && to.equals("earth")) && !to.equals("mars");
+    offer("mars");
+    sea.network.open = (from, to) -> !(from.equals("luna") && to.equals("earth"));
+    sea.couriers.release("mars");
+    sea.run(130_000);
+    reconnect();
+
+    move(luna, titan);
+    edit(titan, 2);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
   /** A deed has room for the first number of zones without their followers, but not the second. */
   @ParameterizedTest
   @ValueSource(ints = {10_000, 16_000})

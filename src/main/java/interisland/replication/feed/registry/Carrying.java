@@ -7,6 +7,7 @@ import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Title;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.state.Carried;
 import interisland.replication.feed.state.Strand;
@@ -165,8 +166,15 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
         || !zone.info().origin().equals(parkedAt.origin)
         || deed == null
         || !isWanted(apex)
-        || !isOtherIsland(deed.holder())) {
+        || !registry.topology().isIsland(deed.holder())) {
       return drop(parkedAt, apex);
+    }
+    if (deed.holder().equals(context.island())) {
+      // The replica gives way to the export, but its history must first reach that version.
+      long given = new OwnSerials(context.replica(), context.ledger()).inheritedSequence(apex);
+      return given > zone.head().sequence()
+          ? drainOnward(registry.follow(parkedAt.origin), zone, deed, given)
+          : drop(parkedAt, apex);
     }
     Carried carried = requireNonNull(parkedAt.forks.carried(apex));
     if (!deed.holder().equals(parkedAt.origin) && deed.since() != carried.generation()) {
@@ -198,17 +206,24 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   private boolean goOn(Feed feed, Zone zone, Deed deed, Listing listing) {
     Name apex = zone.apex();
     Feed holder = registry.follow(deed.holder());
-    long sequence = zone.head().sequence();
     long first = firstCopy(holder, apex);
-    Carried carried = requireNonNull(feed.forks.carried(apex));
-    Carried now = carried.heldBy(holder.origin, deed.since());
-    if (first == sequence || beganWithoutPapers(holder, deed, zone)) {
+    if (first == zone.head().sequence() || beganWithoutPapers(holder, deed, zone)) {
+      Carried carried = requireNonNull(feed.forks.carried(apex));
       context.ledger().passTo(apex, zone.info(), zone.head().at(first));
-      feed.forks.carry(apex, now);
+      feed.forks.carry(apex, carried.heldBy(holder.origin, deed.since()));
       pass(feed, requireNonNull(context.zone(apex)), holder, listing.shape().epoch());
       replicas.showCarried(holder, apex);
       return true;
     }
+    return drainOnward(feed, zone, deed, first);
+  }
+
+  /** Has the replica drain at the next island that may lead it to a sequence, or else drops it. */
+  private boolean drainOnward(Feed feed, Zone zone, Deed deed, long first) {
+    Name apex = zone.apex();
+    long sequence = zone.head().sequence();
+    Carried carried = requireNonNull(feed.forks.carried(apex));
+    Carried now = carried.heldBy(deed.holder(), deed.since());
     Optional<String> between =
         Stream.concat(
                 first > sequence ? islandsBefore(deed, carried) : Stream.empty(),
