@@ -43,6 +43,8 @@ An independent trial found that outposts marked a zone stale for up to a minute 
 
 The prototype's seed 172 never cleared `misses-unanswered`. The guess was a reply that waits for ever. A replay of the prototype showed that hubs had no part in it: [spare repair kept a slow modem full](real-rate.md#spare-repair-in-fragments), and could do so in this version too.
 
+Seed 48 later dropped a held name for a moment at a change of source. The name was being confirmed, so its request took the quick channel, and the comparison overtook it in bulk. Such a name is now also followed, in the comparison's own queue.
+
 ## Many sites ask one
 
 [A fleet once stalled](fleet-at-size.md) when 172 sites asked one at 2.4 kbit/s. The first trial with headquarters as their hub showed that 24 of them still asked the site. They were thin too, a burst of changes was ahead of the answer to their inquiry, and after 5 s they took headquarters for one of 0.6. They could not return before the origin had answered, and that was cut off.

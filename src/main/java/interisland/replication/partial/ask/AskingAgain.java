@@ -149,8 +149,21 @@ final class AskingAgain {
         return;
       }
       if (holding.origin().equals(origin.island) || prefix.length > Holdings.PREFIX.length) {
-        origin.ask(holding.held().name(), Turn.LAST, false);
+        askForHeld(origin, holding.held().name(), scope);
       }
+    }
+  }
+
+  /**
+   * A held name may be outstanding, as when it is being confirmed. That request may take another
+   * channel, where the comparison could overtake it, and the name would be dropped.
+   */
+  private static void askForHeld(Origin origin, Name name, Scope scope) {
+    Origin.Wanted wanted = origin.wanted(name);
+    if (scope == Scope.HELD && wanted != null && !wanted.turn().equals(Turn.LAST)) {
+      origin.follow(name);
+    } else {
+      origin.ask(name, Turn.LAST, false);
     }
   }
 
