@@ -74,7 +74,7 @@ At 74f1fee5, which has the same product, all 220 scripts of `checks/mended` pass
 | `ForkedZones` | does not judge a version that it never saw at the origin | it now compares a replica with its origin in later epochs |
 | `ZoneModel`, `SideZones` | accept a bounded leap, and supersede after a refused `zone add` | a returning zone and a new origin now leap |
 | `move_keeps_history_for_bystanders`; `--old-ship` of another script | lost their island at 0.5 | such an island is now a blackout |
-| `ZoneModel.catchUp` | lets a serial make up for 400 s more after a restore | a lone gateway in a fast seed logs the time that seldom, and seed 34120207 restored one just before it did |
+| `ZoneModel.catchUp` | lets a serial make up for five minutes more after a lone gateway's restore | it logs the time that seldom, and seed 34120207 restored one just before it did |
 | `Requests` | after a change of source, lets each held name be asked for once more, at the last turn | under a cap, the pass over the held names can come days later, and find one that the new source has sent meanwhile (30300417 at 0df4812a) |
 | `RealLinkTest`, in an expected failure | sends 30 messages, in place of 36 | at 36 it sat on its limit, and passed by chance |
 | `CarriedReplicaTest`, which is new | one case expects an alarm and `refill`, where it first expected no order | a subscriber with a gap now waits for a giver that is off, and does not skip |

@@ -71,6 +71,7 @@ About 700 more seeds of all kinds then found three more.
 |---|---|
 | The mark of a closed suffix counted as the listing of its zone. So the zone's first version was forgotten, the papers renumbered it, and subscribers skipped (30100263 at 9475959d). | A mark is no listing. |
 | That seed still skipped. The zone had passed through its only subscriber, which had no other follower to keep the strand for. So the next holder began a new strand, and an earlier giver withheld its tail. This needs no long papers. | An island keeps the strand of an awaited zone until it lists the zone. |
+| An independent trial on real processes still skipped so. The subscriber had the first giver's tail, which did not yet lead to the second's, and dropped its replica as soon as it held the suffix. The simulation does not judge an island while it is the holder. | It first fetches the tails up to the papers' sequence, and keeps that history while the zone is awaited. |
 | A giver's restore dropped long papers that were on their way, and the taker never signed the next deed (30100362, 30100674). | Once the giver's streams have begun anew since the offer, the next deed does not wait. |
 
 Other failures were the drawn operator's. It opened the suffix and added some other file, which nothing can check before the papers come, so it now adds the last export or waits. An export also brings the giver's new keys, and the statement with the papers may be signed by a retired one. The suffix then stays closed until the operator opens it, as its alarm asks, so no deed is carried in a seed that rotates keys.

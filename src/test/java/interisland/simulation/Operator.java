@@ -35,7 +35,13 @@ final class Operator {
   private static final int MAX_RESTORES = 3;
 
   /** It holds at least these tickets. */
-  private record Backup(Path checkpoint, Bars.Place taken, Set<String> tickets, int number) {}
+  /** A lone gateway logs the time only so often, and looks at its clock only so often. */
+  private static final long LONE_REST_MS = 5 * World.MINUTE;
+
+  private static final long CLOCK_LOOK_MS = 500;
+
+  private record Backup(
+      Path checkpoint, Bars.Place taken, Set<String> tickets, int number, boolean lone) {}
 
   private final Trial trial;
   private final World world;
@@ -204,7 +210,7 @@ final class Operator {
                 new Bars.Place(machine.gateway().island().state().epoch(), pinned.position());
             backups.merge(
                 machine.site,
-                new Backup(copy(pinned.folder()), taken, tickets, number),
+                new Backup(copy(pinned.folder()), taken, tickets, number, isLone(machine)),
                 (one, other) -> one.number > other.number ? one : other);
             trial.givenSerials.backedUp(machine.site);
             trial.referee.note(machine + " is backed up");
@@ -226,6 +232,7 @@ final class Operator {
   boolean salvage(Machine survivor) {
     Site site = survivor.site;
     long position = survivor.gateway().island().state().position();
+    boolean lone = isLone(survivor);
     survivor.kill();
     Restoration.Salvaged salvaged =
         Restoration.salvage(site.name(), survivor.disk, CheapCurves.INSTANCE);
@@ -234,8 +241,13 @@ final class Operator {
       return false;
     }
     var taken = new Bars.Place(salvaged.epoch(), salvaged.position());
-    restore(site, new Backup(copy(salvaged.checkpoint()), taken, Set.of(), 0), List.of(survivor));
+    restore(
+        site, new Backup(copy(salvaged.checkpoint()), taken, Set.of(), 0, lone), List.of(survivor));
     return true;
+  }
+
+  private static boolean isLone(Machine machine) {
+    return machine.gateway().island().state().view().voters().size() == 1;
   }
 
   static Path copy(Path checkpoint) {
@@ -253,6 +265,7 @@ final class Operator {
         ZoneModel zone = trial.layout.model.zone(renewed.apex());
         zone.restore(
             world.now(), requireNonNull(zone.withSerial(renewed.before())), renewed.after());
+        zone.unloggedMs = backup.lone ? LONE_REST_MS + (long) (CLOCK_LOOK_MS * world.speed) : 0;
       }
     }
 

@@ -82,6 +82,9 @@ final class ZoneModel {
   private final NavigableMap<Long, Integer> epochs = new TreeMap<>(Map.of(World.START, 0));
 
   /** The serial in the backup from which the last epoch began. */
+  /** How much time before the last restore's backup may be missing from it. */
+  long unloggedMs;
+
   private int backupSerial;
 
   /** The epoch that made that serial. Every version of a later one is missing from the backup. */
@@ -155,13 +158,14 @@ final class ZoneModel {
 
   /**
    * Changes only the serial, if it makes up for five minutes or more since the restore, at ten
-   * serials a second. No update may have come in between. A lone gateway logs the time only every
-   * five minutes, and in the fastest seeds up to 100 s late, so its copy may lack that much more.
+   * serials a second. No update may have come in between.
    */
   void catchUp(int serial, long now) {
     Version head = head();
     int rise = serial - head.serial;
-    if (head.transaction < 0 && rise >= 2700 && rise <= (now - head.epoch) / 100 + 300 + 4000) {
+    if (head.transaction < 0
+        && rise >= 2700
+        && rise <= (now - head.epoch + unloggedMs) / 100 + 300) {
       head.supersededAt = now;
       append(serial, -1, List.of(), List.of());
     }

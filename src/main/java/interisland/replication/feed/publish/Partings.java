@@ -579,6 +579,9 @@ public record Partings(Context context, Registry registry) {
   private boolean mayGoOn(Name apex) {
     String holder = registry.topology().owner(apex);
     Feed feed = holder == null ? null : registry.peek(holder);
+    if (registry.tenures.awaited().containsKey(apex)) {
+      return true; // this island may pass it on without adding it
+    }
     return feed != null
         && feed.wants(apex)
         && (feed.catalog.get(apex) != null
