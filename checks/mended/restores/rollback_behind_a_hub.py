@@ -9,6 +9,7 @@ Promise: feeds.md, "An origin that goes back".
 Run from the root of a checkout. Exits 1 while either fault is there."""
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -38,6 +39,14 @@ def start_earth():
     wait_for(lambda: lab.serial(earth, "earth."), 60, "no verdict: Earth is back")
 
 
+def ask_the_origin(node):
+    """A hub that had fetched the name for Mars would find the fork itself, and give no copy."""
+    config = lab.folder / node / "node.toml"
+    config.write_text(re.sub(r"(?m)^ask_hubs.*\n", "", config.read_text()))
+    lab.run("kill", node)
+    lab.run("start", node)
+
+
 def add_address(address):
     edit = {"zone": ZONE, "delete": [], "add": [f"{NAME} 300 IN A {address}"]}
     lab.post_edits("earth", json.dumps(edit).encode() + b"\n")
@@ -58,6 +67,7 @@ with scratch() as folder:
     contacts = [contact("hub", other, 0.05) for other in ("earth", "mars", "vesta")]
     with lab_up(folder, islands, contacts) as lab:
         earth, mars, vesta = (lab.nodes(name)[0] for name in ("earth", "mars", "vesta"))
+        ask_the_origin("mars-1")
         add_address("10.0.0.1")  # so that the copy is made in the middle of a run
         lab.run("kill", "earth-1")
         subprocess.run(["cp", "-a", earth["data"], folder / "copy"], check=True)

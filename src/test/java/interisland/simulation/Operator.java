@@ -38,7 +38,7 @@ final class Operator {
   /** A lone gateway logs the time only so often, and looks at its clock only so often. */
   private static final long LONE_REST_MS = 5 * World.MINUTE;
 
-  private static final long CLOCK_LOOK_MS = 500;
+  private static final int CLOCK_LOOK_MS = 500;
 
   private record Backup(
       Path checkpoint, Bars.Place taken, Set<String> tickets, int number, boolean lone) {}
