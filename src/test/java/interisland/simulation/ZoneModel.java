@@ -81,10 +81,10 @@ final class ZoneModel {
   /** The rank at which each epoch begins. */
   private final NavigableMap<Long, Integer> epochs = new TreeMap<>(Map.of(World.START, 0));
 
-  /** The serial in the backup from which the last epoch began. */
   /** How much time before the last restore's backup may be missing from it. */
   long unloggedMs;
 
+  /** The serial in the backup from which the last epoch began. */
   private int backupSerial;
 
   /** The epoch that made that serial. Every version of a later one is missing from the backup. */
