@@ -90,3 +90,10 @@ The wait for papers stalled seeds 20300324 and 20301148 at 6dca467d. An island w
 | **The directory says that papers came and were of no use** | Chosen. It also covers papers that were sealed to a lost key. The suffix moves on closed. |
 
 Seed 20301163 was a fault of the check. A restored island passed a suffix on closed, the next holder changed the zone, and a third opened it. Changes under a closed suffix are never sent, but the check excused them only if one island had both made them and opened it. It now follows a closed suffix from holder to holder.
+
+## The second independent check
+
+It read the mends, and walked a hub through cuts, kills, moves and a restore on real processes. It found the skip above at a subscriber that holds the suffix for a while, and that the model's slack for a lone gateway applied to every island. Both were mended.
+In that case `history` now has every serial. A secondary from before the move may still be sent the whole zone, if the island showed fetched names of the zone in between: such serials count as perhaps reused.
+
+Two remarks stand. A giver that is restored between the offer and its deed counts as having lost its papers, though they come, so a quick next move may not wait for them. Under a daily cap, an island with an open request does not join its hub, and so cannot in a blackout.

@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class Operator {
   private static final int MAX_RESTORES = 3;
 
-  /** It holds at least these tickets. */
   /** A lone gateway logs the time only so often, and looks at its clock only so often. */
   private static final long LONE_REST_MS = 5 * World.MINUTE;
 
   private static final int CLOCK_LOOK_MS = 500;
 
+  /** It holds at least these tickets. */
   private record Backup(
       Path checkpoint, Bars.Place taken, Set<String> tickets, int number, boolean lone) {}
 
