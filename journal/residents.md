@@ -41,6 +41,6 @@ Later runs, on seeds that were not used while building:
 | 74, 0.4, with 60% revisits and the popular names preloaded | no | 99.05% | at or above the ideal alone |
 | 41, 1 and 3 | yes | 99.8% | the distant island is 0.25 and 0.17 points under the ideal on ordinary days, and 0.69 and 0.67 in the conjunction |
 
-A second run of seed 74 listed the jobs that took two trips. All five began in the conjunction. Two were at an outpost, and took one of their trips only to the hub. Three took two trips to Earth, and were not traced.
+A second run of seed 74 listed the jobs that took two trips. All four began in the conjunction. One was at an outpost, and took one of its trips only to the hub. Three took two trips to Earth, and were not traced.
 
 No run had a wrong answer, a late stop or an unfinished job. The twelve jobs of seed 1 that took two trips were checks of mail from three domains, all in the conjunction. They were not traced. The ideal never lets a name expire, and the product does.
