@@ -69,3 +69,8 @@ A cut of TCP alone now holds updates for 3.8 s before they are refused, where it
 | 12%, one run of 40 s each | 186 of 480 | 0 of 480 |
 
 So the 6% that we had once seen at 5% loss was a rare long stall, and the script uses 12%.
+
+## What is left
+
+In seven records on idle cores, each had 5,000 to 19,000 refusals with no fault. The busiest moments of each were all in the first 4.6 s, when a tenth of the questions are new misses and the code is cold.
+Most came from one follower that had fallen behind, and the rest were misses past the 2,048 that may wait. Four later records had as many. One of the three that were judged for it also had two refusals at 41 s.

@@ -41,10 +41,32 @@ Each ran once, with twelve returns. Four ran side by side, which slowed the mach
 |---|---|---|---|---|
 | as it was | 3.5, 5.1 | 3.4, 7.3 | 6.9, 10.9 | |
 | a checkpoint after 2.5 MB of effects, and not 17 | 2.6, 4.5 | 3.5, 6.0 | 6.8, 9.1 | Chosen. Large states keep their own, higher threshold. |
-| the optimising compiler and the warm-up give way | 3.3, 5.1 | 3.1, 7.6 | 6.0, 17.4 | Chosen (`LoneCore`), for one core and 6 s at most. A large redo needs optimised code. |
+| the optimising compiler and the warm-up give way | 3.3, 5.1 | 3.1, 7.6 | 6.0, 17.4 | Built for one core (0ffe4540), and reverted: see below. |
 | both, in a quieter batch | 2.3, 3.0 | 2.8, 4.4 | 5.2, 13.0 | |
 | pass two lookups at a time, in that batch | 2.6, 5.8 | 3.0, 4.4 | 6.1, 8.8 | Dropped. The cost is for each batch, so it saved a tenth of a second, and it refuses hosts that ask once. |
 | three times the counts for the quick compiler | 3.2, 3.8 | 3.4, 4.1 | 6.3, 7.4 | Dropped. It saved 0.4 s of compiling, but with all the others it gave the worst run, and a slower cold start. |
 | open the DNS port only once the gateway counts | | | | Not built. It would save 0.3 s, but a host then waits for a timeout where it now gets a refusal. |
+
+## The test still fails
+
+With both changes, at 7a046226, the unchanged script ran alone on the idle machine. It had **41**, 0.97 and **56%** late in its worst judged 10 s, both failures after the drain. The third run's host was busy.
+That build also had two changes for the cold start, which were reverted afterwards for showing no gain. We have no timeline of those runs, and no comparison on that machine.
+
+We then ran it two at a time on a quicker machine, where a return takes about 3 s, and it did not fail. Other work disturbed most of those runs' generators, so only two were judged.
+
+| build | worst 10 s after the first, % | longest return, s |
+|---|---|---|
+| the compiler held back | 0.14, 0.18, 0.12 | 7.5, 6.7, 5.3 |
+| not held back | 0, 0 (both judged), 0 | 5.1, 4.8, 5.8 |
+| held back, and a spinning process on each core | 34, 100 | 11, 30 |
+| not held back, and that process | 10, 97 | 6.9, 10 |
+
+The run with 100% was from before the changes for the cold start, so those are not the cause. It and the run with 97% shared their cores with a build. Only the last runs of the first two rows were side by side, and they do not differ.
+
+In the long returns with the compiler held back, decrypting the effects took a third to a half of the core, and the redo ran unoptimised. The table of options had shown the same tails, and we had gone by its medians.
+So that change has no gain that we can show, and probably harms the returns that matter. It is reverted.
+
+**What is left.** The test passes while a return after a drain is shorter than two gaps between kills, and there is little slack. Beyond that it feeds on itself: the gateway that gives the effects is killed, and the others elect, ask again and reload.
+The cure is a cheaper return, by less cold code or a state that needs no reload. Ranks only move the time about.
 
 Not tried: the JDK's native reflection, which makes no method handles but is slower for every command, and a hand-written codec for the stored rows.

@@ -1,6 +1,6 @@
 # Lookups are late when gateways are killed in turn
 
-KC11, with KC12 and KC13. Scripts: `gateways_fail_in_turn_in_a_drain` and `cold_gateways_miss_lookups`. Found by the independent record of the promises. **Two causes are mended, and the first script passes on idle cores. It still fails on busy ones, and KC12 and KC13 are open.**
+KC11, with KC12 and KC13. Scripts: `gateways_fail_in_turn_in_a_drain` and `cold_gateways_miss_lookups`. Found by the independent record of the promises. **Two causes are mended, but the first script still fails on idle cores, in one run of three to two of three, and KC12 and KC13 are open.** [Later runs](../returns-on-one-core.md) show which seconds fail.
 
 ## What the records show
 
