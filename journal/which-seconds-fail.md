@@ -70,7 +70,20 @@ So now only the leader's loop is judged by its lag, and it paces the others. A l
 | the second, on a third | 385 | 14.8 | 80 | 141 to 159 | 10 to 16 | 7.7 |
 | the same, with more room for survivors and earlier compiling | 385 | 6.7 | 54 | 143 to 161 | 10 to 24 | 7.5 |
 
-**None of these passed, and a higher passing rate is not shown.** The workers get about 10 points more when they are short, and the catch-up pays for that. The third guest's host withheld 2% of its time.
+**None of these passed.** The workers get about 10 points more when they are short, and the catch-up pays for that. The third guest's host withheld 2% of its time.
+
+## Beside 0.6 and NSD
+
+These days ran in turn on a fourth guest, with seed 6320 and `--load-only`. A cell has the share that was late in the worst 10 s, and in brackets the catch-up in seconds and the peak in MiB. **Bold** failed. No answer was wrong.
+
+| | first round | second | third |
+|---|---|---|---|
+| aa1434c5 at 340,000 | 0.94 (49, 616) | 0.0 (49, 627) | **7.8** (49, 645) |
+| 8884921d (0.6) at 340,000 | **4.0** (48, 748) | **90**, with the generator behind | not run |
+| NSD at 160,000 | **2.9** (18, 2,090) | **31** (23, 2,090) | not run |
+| processor seconds that the host withheld | 1 | 216 | 25 |
+
+So 340,000 passed twice in three, which is 2.1 times the 160,000 that NSD held on other guests. **No rate of this version has passed three times in three,** and only the first round is a fair comparison. The workers took 127, 112 and 127 points for the same load.
 
 ## AF_XDP
 
