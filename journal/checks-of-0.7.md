@@ -44,6 +44,22 @@ The link, the crash and the skip of 20100033 were mended. So was [the refusal of
 
 That is three times the share of failures at 35c3a8b9. The simulation draws more, but the new code is not ruled out.
 
+### While those were mended
+
+Late and long papers were drawn from the third row on. Each campaign ran on the newest commit of its hour, so none counts towards a later one.
+
+| commit | seeds | failed | of what kind |
+|---|---|---|---|
+| 6dca467d | 900 from 20300600 | 6 | three under caps, a shared name, a move that never finished, a fault of the check |
+| a4a3c790 | 1,000 from 30000000 | 0 | |
+| 9475959d | 2,000 from 30100000 | 9 | **a skip in a move**, five moves that never finished, three stalls |
+| 3fe26b09 | 1,500 from 30200000 | 4 | two on slow modems, a fault of the check, one of the drawn operator |
+| 0df4812a | 1,500 from 30300000 | 3 | **an override stored as an outside address**, a related name that was left out, a repeated request |
+| 2247e855 | 1,500 from 30400000 | 5 | two on full links, a repeated request, a hub that was joined too often, a replica withheld at a serial half the circle on |
+
+The two in bold were mended, as was a false denial under `primary-behind` that fixed seed 132 showed once the stories had shifted. A thousand clean seeds meant little: the next two thousand had a skip.
+The first few hundred from 30500000, at 5c5f8c0e, had four failures that are not traced: 30500070, 30500124, 30500200 and 30500304. Three did not finish in time, and one joined a hub too often.
+
 ### Silent for good
 
 In seed 30101135 at 9475959d an island never went round a hub with a full disk, because it took both of its own links for silent. The guess was two reports that were applied in the wrong order, and a periodic check of them was written and thrown away. The cause was a sorted copy of the silent neighbours, which outlived the list when a gateway stopped leading. `SilentHubTest` has it.
@@ -65,6 +81,8 @@ At 8f0ecb7b, on a machine at a load of 85, 536 of 544 scripts of mended bugs pas
 
 At 35c3a8b9 the 112 scripts about moves, hubs and this version's mends ran again. All passed but that last one.
 At 74f1fee5, which has the same product, all 220 scripts of `checks/mended` passed, that one too.
+
+At 3fe26b09, on busy cores, 251 of 255 passed. `floating_addresses_stay_spread` and `miss_flood_refuses_local_lookups` judge times. `damaged_blob_file_enters_checkpoints` met a checkpoint too soon, and `rollback_behind_a_hub` needed a set-up in which the hub is not asked.
 
 ## Checks that became looser
 
