@@ -250,6 +250,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | rare failures of tests, and their causes |
 | [time-of-the-checks](time-of-the-checks.md) | halving the time of `.ci/run` |
 | [checks-of-0.7](checks-of-0.7.md) | fresh seeds, scripts and changed checks after the mends of version 0.7 |
+| [scripts-of-0.7](scripts-of-0.7.md) | every script, the data of six releases and the package, at the end of 0.7 |
 | [rate-of-0.7](rate-of-0.7.md) | the harness that undid the pinning, and whole days of 0.6, 0.7 and the peers |
 | [truthful-dashboard](truthful-dashboard.md) | which heartbeat ends an outage, and when a quiet site is behind |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the worst day beside its limit, and what the gateways do meanwhile |
@@ -262,6 +263,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [ten-times](ten-times.md) | what ten times the size exposed |
 | [reading-the-manual](reading-the-manual.md) | what a newcomer misread in the guide, and what was rewritten |
 | [earlier-figures](earlier-figures.md) | the manual's figures for builds before 0.2.0 |
+| [figures-of-0.7](figures-of-0.7.md) | every run behind the manual's figures, beside 0.6 and the peers |
 | [figures-of-0.5-and-0.6](figures-of-0.5-and-0.6.md) | the manual's figures for those versions |
 | [short-manual](short-manual.md) | how the manual was halved, and where each old page went |
 | [checks-of-0.6](checks-of-0.6.md) | who tried the mends of 0.6, the checks that changed, and what is left |
@@ -270,6 +272,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [promises-at-babe8aa7](promises-at-babe8aa7.md) | the same after the first mends of 0.6 |
 | [promises-at-b7f7baa8](promises-at-b7f7baa8.md) | the same with restores, rollbacks and moves |
 | [promises-at-072ddfd9](promises-at-072ddfd9.md) | the same on islands of one, three and five |
+| [promises-at-3e9692a1](promises-at-3e9692a1.md) | each promise of 0.7, with hubs that answer, related names, limited keys and times |
 | [loosened-checks](loosened-checks.md) | each check that had been loosened, and what became of it |
 | [large-names](large-names.md) | how a name of megabytes fits a small heap |
 | [leads-of-one-island](leads-of-one-island.md) | what came of the suspected bugs in the log, the fence and disks |

@@ -27,7 +27,7 @@ The timer keeps one file for each day of the week, so the disk's use is bounded.
 | the worst day at its full size, from `/opt/interisland`, with the leader killed | current 48 s after first light, at 2 Mbit/s. None of 329,870 lookups was wrong or unanswered, and none of 4,128 tickets was bad. Nothing was built |
 | purge | the program went, and the keys, data and backups stayed |
 
-That day ran once, with all of its processes on four shared cores, and at 5,000 lookups a second and not 20,000. Its generator fell behind, so it says nothing of latency.
+That day ran once, with all of its processes on four shared cores, and at 5,000 lookups a second and not 20,000. Its generator fell behind, so it says nothing of latency. It later [passed at the full rate](scripts-of-0.7.md#the-package).
 
 ## Its size
 

@@ -97,3 +97,20 @@ It read the mends, and walked a hub through cuts, kills, moves and a restore on 
 In that case `history` now has every serial. A secondary from before the move may still be sent the whole zone, if the island showed fetched names of the zone in between: such serials count as perhaps reused.
 
 Two remarks stand. A giver that is restored between the offer and its deed counts as having lost its papers, though they come, so a quick next move may not wait for them. Under a daily cap, an island with an open request does not join its hub, and so cannot in a blackout.
+
+## The last campaigns
+
+| seed | cause |
+|---|---|
+| 30501389 at 5c5f8c0e | **A skip.** [A tail overtook the holder's list](bugs/tail-overtakes-the-holders-list.md). |
+| 30500124 at 5c5f8c0e | A lasting miss. [Long papers renumbered a kept copy backwards](bugs/long-papers-renumber-backwards.md). |
+| 40003238 at 4e555b16 | The drawn operator's. `publish` opened a suffix ahead of its papers, and it came back to the only copy with papers that named no version. The operator now exports, removes and adds that copy, as the refusal advises. |
+| 41001063 at 66cdebb3 | The check's. The sequence leapt, but the serial was the next and the records were the same. |
+| 41002563 at 66cdebb3 | **A skip.** [The start of an older strand passed for the first version](bugs/start-of-a-strand-taken-for-the-first-version.md). |
+| 41002864 at 66cdebb3 | A stall, which is not mended. An island signed on an offer that it had from an export. Its relay heard the deed before the offer, rejected it, and never judged it again. The first guess blamed the authority's restore, but `DeedAheadOfItsOfferTest` needs none. A `--local` order at the neighbour ends it. |
+| 42001266 at 3e9692a1 | A stall, which is not mended. A suffix came back to an island, and the long papers of its earlier stay came after the new ones and took their place. The suffix stays closed until it is opened. The seed passes if `LongPapers.hear` keeps the later generation, but that came too late for this version. |
+| 42003153 at 3e9692a1 | A stall, which is not mended and has no test. The giver was restored with its long papers still queued, before its first contact with the taker. So the taker saw no streams begin anew, and waits for the papers under `suffix-closed`. |
+| 42003964 at 3e9692a1 | **A loss.** [A wrong file was taken where no papers named the version](bugs/any-file-taken-without-papers.md). |
+
+The first change to that operator drew a random gateway, and the seed then passed with another story. A pass counts only if the trace still reaches the state that failed.
+Each skip showed in one seed of thousands, so a clean campaign does not show that none is left.

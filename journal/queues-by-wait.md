@@ -57,6 +57,23 @@ The later build has other changes too, and the refusals and the thread's priorit
 
 The cost is that a cold gateway refuses a few updates at rates that it could have served late.
 
+### Version 0.7 beside 0.6
+
+One run of each gave 0.6 948, 1,698, 2,954, 6,107 and 3,759 on time a second, from 1,000 to 16,000 offered. 0.7 had 692, 429, 2,598, 2,856 and 344. So 8884921d and 3e9692a1 then ran in turn, for 10 s each.
+A star marks a run in which other work took about a tenth of the gateway's core, or more.
+
+| offered a second | on time, 0.6 | on time, 0.7 |
+|---|---|---|
+| 2,000 | 1,808; 1,851; 1,673 | 1,682; 1,605; 1,783 |
+| 8,000 | 5,174\*; 5,971; 5,386 | 3,860; 5,890; 5,480 |
+| 16,000 | 3,496\*; 3,164\*; 2,820; 4,069; 3,241; 5,645 | 237\*; 1,112; 1,821; 2,514; 2,137; 1,113 |
+
+Up to about the core's capacity the ranges overlap. At 16,000 the loss is real, but the limit of 0.5 s magnifies it. In the last three pairs 0.6 saved 5,037 to 6,383 a second, with a median wait of 0.35 to 0.46 s. 0.7 saved 4,280 to 4,683, and its median was 0.48 to 0.58 s.
+
+Our first guess was the log's twin, but its thread was not among the seven busiest at that rate. One profile of each version, of about 200 samples a thread, points to [the guards against delayed changes](delayed-changes.md).
+The lease, the rows of `LastChanges` and `SigningOrder` took about a quarter of the state thread, and hashing the client's address, twice, a ninth of `exchange`. They were not taken out to be timed alone.
+Nothing was changed: they keep a late update from undoing a newer one, and sparing one hash would gain about 1% of the core. The profiled runs had 4,768 and 379\* on time.
+
 ## A second try at the storm, which also lost
 
 On an idle machine, with a generator that kept up, 7845424e had 0.0, 1.4 and 5.7% late. So the fault is ours, and not the machine's.

@@ -36,3 +36,28 @@ offering a suffix, giving up an authority, `site add`, and a spread lab on one h
 - `site add` can raise `cannot-send` at headquarters, saying that the config has no address for the site, though the guide says that none is needed. It did in two of three tries.
   Once it cleared within a second. The other time, `site remove` followed at once, and the alarm still stood about 45 s later. It [is mended](bugs/caps-steps-and-stopped-gateways.md#a-false-cannot-send).
 - On a lone gateway with an empty folder, `untrusted-folder` advises `vouch` or `salvage`. The cure there is `restore`, which it does not name.
+
+## The short manual of 0.7
+
+Several writers had [halved the manual](short-manual.md), and nobody had read it whole. An independent check did, at 4e555b16, and then followed the guides on hosts in network namespaces, with the Debian package.
+
+A script compared every command, option, config key, alarm, metric and HTTP path that the manual names with `--help` and the source. All exist, and every link resolves.
+We had expected the cut to break names and links. It broke none, and the faults were all in steps that only running shows.
+
+| page | what happened | cause |
+|---|---|---|
+| deployment, satellite-site | `form` said that `node.toml` does not exist. | The package makes `/etc/interisland`, so `cp -a` put the site's folder inside it. `packaging/trial/run` follows the page with the archive, and `packaging/debian/trial` does not follow the page, so neither saw it. |
+| deployment | `check` found only one of three configs. | Step 2 makes each folder at its own site, and step 3 assumed one machine. |
+| runbooks | `restore` could not read the backup. | Root takes it with mode 0600, and the service's user restores it. |
+| hosts | `inbox` printed nothing. | Without `--server` it asks from the loopback address, whose inbox is another. The script of that feature gives the option. |
+| monitoring | No query log appeared under `/var/log`, and no alarm. | The service's user may not write there. Only the gateway's log says so. |
+| upgrading | `status` never "shows the new version everywhere". | It has only the version of the gateway that is asked. |
+| configuration | `dnstap` and `rotate_answers` were listed for relays too. | Their rows were in the wrong table. |
+| administration | A new island raised `suffix-closed` for some seconds, and advised `publish`. | The authority held `.`, and had not been heard yet. |
+
+With those mended, these worked as written: both deployments, a restore with `resume` and `adopt`, a carried file, a plan with two links, a move, adding an island, a limited key, and 0.6.0 to 0.7.0 on three gateways with both kinds of package.
+The machine has no systemd, so the service's command was run as its user, and the `systemctl` lines were only read. So were the pages on containers, ION, AF_XDP, mail, clocks and primaries.
+
+### The promises and limits, beside those of 0.6
+
+Each new row of the limits is a case that two earlier readings had judged to have no fix, with one exception. [The guard against search lists](search-lists.md) can fail a name that a wildcard would answer. That is the price of a mend, and it narrows P5, which did not say so. It now does.

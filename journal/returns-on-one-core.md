@@ -66,6 +66,8 @@ The run with 100% was from before the changes for the cold start, so those are n
 In the long returns with the compiler held back, decrypting the effects took a third to a half of the core, and the redo ran unoptimised. The table of options had shown the same tails, and we had gone by its medians.
 So that change has no gain that we can show, and probably harms the returns that matter. It is reverted.
 
+[Three later runs](figures-of-0.7.md#kills-in-turn) on the idle machine, without those changes, had under 1% late.
+
 **What is left.** The test passes while a return after a drain is shorter than two gaps between kills, and there is little slack. Beyond that it feeds on itself: the gateway that gives the effects is killed, and the others elect, ask again and reload.
 The cure is a cheaper return, by less cold code or a state that needs no reload. Ranks only move the time about.
 

@@ -94,3 +94,38 @@ Not built:
 - **Small updates beside a large transaction.** Many of the remaining stops of 1 to 2 s overlap one in the same zone.
 
 Collections took 20 to 35 ms at times, probably when the host withheld a processor. With one gateway down, that is most of the 50 ms that a silence may last.
+
+## Elections on two cores (a6a99d04f)
+
+`bin/test` runs the history checker with nine JVMs, which fill two cores. At 4e555b16f that run failed there: a partial replica stood still for 30 to 31 s, where 30 are allowed. No answer was wrong, and nothing was lost.
+Tharsis had held 30 elections in 35 s, while no fault was on. The same came again in a run of 62 s with no faults at all. The storm begins some 15 to 25 s into the load, and `peer-in` and `peer-out` then take more CPU than `state`.
+
+The first guess was 0.7's smaller send buffer. So each variant ran that load on two cores of a busy machine. The table gives Tharsis's term after about 42 s, or after a minute where marked *. A calm island is in term 2 or 3.
+
+| variant | term |
+|---|---|
+| 0.6 | 8*, 13 |
+| 0.7 as it was | 33*, 19, 5 |
+| with the kernel's own send buffer | 20 |
+| **`peer-out` at the priority of `peer-in`** | 8, 4, 11 |
+| an append ends at 128 KiB, and not 1 MiB | 6, 4 |
+| both of those | 3, 3, 3 |
+| that priority, and 256 KiB | 8 |
+
+The runs are few and noisy. The buffer was not the cause, and 0.6 has the weakness too. The thread that sends long messages ran behind nearly every other thread of its gateway, and heartbeats wait behind what it sends.
+
+It now claims the priority of writes, on the log's connection alone. The trials gave it to the refill's too. Only a process that may lower its niceness gains by this.
+No Java test fails without it. With it the whole short run of the checker passed on two cores, once, in 679 s. That run still had 13 elections in 33 s, so **the storm is milder, and not gone.**
+
+Shorter appends with it ended the storm in all three runs. They were not taken, since they shift what the fixed seeds draw, and what they cost a follower that catches up by the log was not measured. They are commit 75636ceaf. The checker's load and limits were left as they were.
+
+**A slow network did not reproduce it,** so there is no script. The guess was that any append that takes over 0.4 s starts an election. Three gateways took 80 updates of 50 KB at once, with two cores to themselves, one run each:
+
+| between the gateways | new terms in 31 s | updates saved within 30 s |
+|---|---|---|
+| no limit | 0 | 80 |
+| each sends 20 Mbit/s, through a queue | 0 | 80 |
+| TCP over 1,500 KB a second is dropped | 0 | 80 |
+| TCP over 500 KB a second is dropped | 1 | 22 |
+
+So the length of an append matters, but why it does on starved cores alone is not known.

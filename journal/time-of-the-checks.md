@@ -86,3 +86,35 @@ By CI's times, what is left holds 16,100 core-seconds, or 505 s on 32 cores, bef
 Eleven classes of processes, among them four of the five longest, then passed on two cores each of a machine at a load of 50 to 240. So did two of the longest simulated classes, in their pauses. None of those labs raised `short-of-cpu`, `disk-slow` or `peer-lossy`, which would have failed the few tests that expect no alarm at a given moment.
 
 CI skips 60 tests. Of those, 44 are known bugs and 15 are stated limits, each of which fails if it stops failing. The last needs a file that its user may not read, and CI runs as root.
+
+## One late test
+
+With the queue above, CI took 864 s. Its log gives only each job's length, so the queue was replayed with those lengths. The replay ended at 863 s, and gave each job's start.
+
+| job | starts at | ends at |
+|---|---|---|
+| the builds | 0 s | 61 s |
+| every job on the real clock | 61 s | 679 s |
+| `simulation-1` and `SimulationTest` | 61 s | 706 and 725 s |
+| `replication.feed-1` | 307 s | 863 s, alone for the last 127 |
+
+The guess was that the two longest jobs, those of the simulation, were the critical path. They were not. `replication.feed-1` had gained a test after the list of long classes was made: `OddMovesTest.aDeedNamesVeryManyZones` is seven tenths of its 368 s of CPU. So the queue took it for a job of 113 s, and started it late.
+
+The options were tried in the replay, with a simulated job getting 0.35 to 0.5 of a core while labs run. These are estimates, and not measurements.
+
+| option | the run would take |
+|---|---|
+| **List `OddMovesTest` among the long classes, so that it starts first** | 758 to 766 s. Taken: no job on the real clock has more beside it than before. |
+| Give the simulated jobs every core once the labs have ended | 863 s alone, and no gain beside the first. What ends last has begun by then. |
+| More simulated jobs at once beside the labs | Not tried. They would share the labs' caches, and could gain at most the 80 s between the labs' end and the run's. |
+
+At cd653db30 the run then took **660 s**, and passed. That is one run, and probably on a quicker machine: it ended before the earlier run's labs had, and their order is unchanged. So only about half of the 204 s can be credited to the change.
+
+The aim of 555 s is missed, and no order of the earlier run's jobs could meet it. Those on the real clock held 20,250 core-seconds, which is 633 s of 32 cores. That is a quarter more than the sum above. There are more tests now, and how much the simulated ones slow a lab was not measured. Only cheaper tests of processes would close the gap.
+
+## The queue on two cores
+
+Parts of the queue were then run on two cores of a busy machine, in a fresh clone. The whole would take about three hours there, and has not been run. A job that asks for more cores gets those that there are, and no simulated test has a limit on the real clock. Two things were wrong.
+
+- The history checker failed, for [a storm of elections](starved-machines.md#elections-on-two-cores-a6a99d04f). It takes 11 to 12 minutes there, and remains the likeliest check to fail.
+- A simulated test that ran beside the checker got almost no cycles, and took 1,105 s. JUnit writes that time with a comma, which the final count could not read. So `bin/test` would have ended in an error after all had passed.

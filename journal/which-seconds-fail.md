@@ -83,7 +83,7 @@ These days ran in turn on a fourth guest, with seed 6320 and `--load-only`. A ce
 | NSD at 160,000 | **2.9** (18, 2,090) | **31** (23, 2,090) | not run |
 | processor seconds that the host withheld | 1 | 216 | 25 |
 
-So 340,000 passed twice in three, which is 2.1 times the 160,000 that NSD held on other guests. **No rate of this version has passed three times in three,** and only the first round is a fair comparison. The workers took 127, 112 and 127 points for the same load.
+So 340,000 passed twice in three, which is 2.1 times the 160,000 that NSD held on other guests. Only the first round is a fair comparison. [The final figures](figures-of-0.7.md) came later. The workers took 127, 112 and 127 points for the same load.
 
 ## AF_XDP
 
@@ -98,7 +98,7 @@ A socket's queue is shortened in an overload, so that the kernel does the droppi
 | and the compiler comes first at 2.5 µs a lookup | | 12 |
 | and dropped queries do not count as a worker's work | | 35, 11 |
 
-The last two are within the noise, and were left out. That core is near its limit even when warm. **No whole day has run with short queues,** and no peer ran beside these days.
+The last two are within the noise, and were left out. That core is near its limit even when warm. No peer ran beside these days. [Later whole days](figures-of-0.7.md#single-days-of-b62bea9b), with short queues, passed at 330,000 and failed at 380,000.
 
 ## What an independent check tried
 

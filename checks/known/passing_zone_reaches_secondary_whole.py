@@ -2,7 +2,7 @@
 Fault: Mars's history has every serial, but its IXFR from the first serial gives the whole zone. It is a race, which shows in about half of the runs.
 Right: The IXFR gives each serial.
 Cause: Mars showed fetched names of the zone meanwhile, so its serials count as perhaps reused.
-Run from the root of a checkout. Exits 1 while the fault is there."""
+--control asks Mars for no name of the zone. Run from the root of a checkout. Exits 1 while the fault is there."""
 from known_rig import *
 import itertools
 
@@ -51,7 +51,8 @@ mend("mars")
 assert wait(lambda: "zone-awaited" in alarms("mars"), 120)
 stop("mars")
 run("mars")
-look("mars", "www." + Z)
+if not CONTROL:
+    look("mars", "www." + Z)
 offer("mars", "titan")
 add("luna", "titan")
 wait(lambda: "suffix-closed" not in alarms("titan"), 20)

@@ -1,5 +1,5 @@
 """Input: One seed of the simulation for each kind of failure that has no test of its own.
-Fault: Each seed breaks an invariant. journal/twenty-thousand-seeds.md says what is known of it.
+Fault: Each seed breaks an invariant. journal/checks-of-0.7.md says what is known of it.
 Right: Every seed passes.
 A change of behaviour reshuffles the seeds, so one that passes may only need replacing.
 --control runs a sound seed. Run from the root of a checkout. Exits 1 while every fault is there."""
@@ -11,9 +11,11 @@ SOUND_SEED = 1
 
 # Each kind's seed, and a part of its failure's text.
 KINDS = {
-    "heavy-load-outlasts-the-limit": (5110404, "never answers"),
-    "name-still-misses": (7100999, "status=MISS"),
-    "check-reads-unnoticed-damage": (7101994, "is damaged"),
+    "heavy-load-outlasts-the-limit": (42001204, "never reaches"),
+    "slow-link-keeps-its-alarm": (42000454, "link-lossy"),
+    "wait-for-a-hub-begins-early": (40002402, "taken again within an hour"),
+    "unused-date-is-too-late": (40002800, "too late"),
+    "fetched-checkpoint-has-no-copies": (40003109, "without its second copies"),
 }
 
 

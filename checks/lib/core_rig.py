@@ -37,7 +37,7 @@ class Island:
         must(r"sed -i -E 's|^data = .*earth-(.).*|data = \"../disk\1/data\"|' earth/earth-?.toml")
         must(f"sed -i -E '{edit}' earth/earth-?.toml")
         out = sh(f"{II} form earth/earth-1.toml")
-        assert "rror" not in out, out
+        assert "rror" not in out.replace(str(D), ""), out
         for i in self.members[1:]:
             must(
                 f"{II} form earth/earth-{i}.toml {re.search(r'--epoch [0-9]+', out)[0]} >/dev/null"

@@ -79,7 +79,7 @@ class Party:
         epoch = ""
         for ip in [] if self.relay else self.ips:
             out = sh(f"{II} form {self.config(ip)} {epoch}")
-            assert "rror" not in out, out
+            assert "rror" not in out.replace(str(D), ""), out
             epoch = epoch or "".join(re.findall(r"--epoch[ =]\d+", out)[:1])
 
     def start(self, ip, prefix=""):

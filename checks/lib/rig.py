@@ -121,7 +121,7 @@ def init(name, number, ip, zones, more=""):
 
 def form(name):
     out = sh(f"{II} form {name}/{name}-1.toml")
-    assert "rror" not in out, out
+    assert "rror" not in out.replace(str(D), ""), out  # the folder has a random name
 
 
 def start(name, ip, seconds=40):

@@ -1065,11 +1065,9 @@ class Judge:
             self.fail(
                 "A6 A10 B15", "K89: over 1% of local lookups are late in 10 s", str(self.late)
             )
-        waits = sorted(
-            (sent, got, node)
-            for sent, got, _, _, _, _, rcode, _, _, node, *_ in REPLY.iter_unpack(
-                self.replies["mars"]
-            )
+        answers = sorted(
+            (got, node)
+            for _, got, _, _, _, _, rcode, _, _, node, *_ in REPLY.iter_unpack(self.replies["mars"])
             if rcode in (0, 3)
         )
         for span in self.during(
@@ -1080,12 +1078,11 @@ class Judge:
                 min(span["undone"], self.begin["end"] - S),
                 int(span["node"][-1]) - 1,
             )
-            during = [
-                w
-                for w in waits[bisect_left(waits, (a - S // 10,)) : bisect_left(waits, (b,))]
-                if w[2] != victim
-            ]
-            gots = sorted(w[1] for w in during)
+            others = [got for got, node in answers if node != victim]
+            # From the last answer before the window to the first after it, or its ends if none came.
+            first, last = bisect_left(others, a - S // 10), bisect_left(others, b)
+            gots = [a - S // 10] * (not first) + others[max(0, first - 1) : last + 1]
+            gots += [b] * (last == len(others))
             silent = max((y - x for x, y in zip(gots, gots[1:])), default=0)
             slow = max(
                 [
@@ -1106,7 +1103,7 @@ class Judge:
             if silent > 50_000 and span["what"] in ("kill", "pause"):
                 self.fail(
                     "N2",
-                    "K90: the others are silent for over 50 ms",
+                    "the others are silent for over 50 ms",
                     f"{where}: {silent / 1000:.0f} ms",
                 )
             if slow > S:

@@ -266,7 +266,10 @@ class Operator(Clients):
             if held["answering"] and not is_whole(held):
                 with self.span("subscribe", island=hub, zone=zone):
                     return self.order(hub, f"subscribe?patterns={zone}", done=[409])
-            if not is_whole(held) or is_whole(asking) or asking["sources"].get(far) != hub:
+            if is_whole(asking):
+                with self.span("unsubscribe", island="luna", zone=zone):
+                    return self.order("luna", f"unsubscribe?patterns={zone}", done=[404, 409])
+            if not is_whole(held) or asking["sources"].get(far) != hub:
                 time.sleep(1)
                 return False
             with self.span(what, hub=hub, far=far, zone=zone) as facts:

@@ -74,6 +74,10 @@ def skip(events):
     del e["records"][next(n for n, r in enumerate(e["records"]) if r[1] == M.TXT)]
 
 
+def no_hub(events):
+    events["span"] = [e for e in events["span"] if e["what"] != "hub"]
+
+
 def change(kind, holds, **fields):
     def forge(events):
         next(e for e in events[kind] if holds(e)).update(fields)
@@ -115,6 +119,7 @@ FORGERIES = {
         "leaves a miss unanswered",
         change("span", lambda e: e["what"] == "hub", answered=False),
     ),
+    "a hub that is never asked": ("the harness failed", no_hub),
     "no related name": (
         "does not bring",
         change("span", lambda e: e["what"] == "mail" and e["missed"], lacking=["mx."]),

@@ -111,6 +111,7 @@ class Judge:
             self.hubs,
             self.related_names,
             self.health,
+            self.coverage,
         ):
             step()
 
@@ -969,6 +970,19 @@ class Judge:
                 and self.during(("unsubscribe",), 0, NEVER, island=kind[0])
             ):
                 self.fail("H3", "an alarm is left at the end", str(kind))
+
+    def coverage(self):
+        """A rule that met no case has shown nothing, so such a run has no verdict."""
+        faults = self.options["faults"]
+        wanted = ["G updates saved with a limited key", "G forbidden updates with key and 5"]
+        wanted += ["G forbidden updates with token and 403"]
+        if "hub" in faults and self.options["hub"] in M.WHOLE:
+            wanted += ["HUB misses answered while their origin was cut off"]
+        if "mail" in faults:
+            wanted += ["RELATED misses that brought their names"]
+        for what in wanted:
+            if not self.counts[what]:
+                self.fail("-", "the harness failed", f"the record has no {what}")
 
     def report(self, cases=3):
         print(

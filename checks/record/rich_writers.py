@@ -59,7 +59,7 @@ class Writers(Operator):
             "0",
             {"0": self.first[zone]},
         )
-        present, count = zone not in M.LOCAL, 0
+        present, count, lost = zone not in M.LOCAL, 0, []
         comes = (
             zone in M.COME
             and "come" in self.o.faults
@@ -91,7 +91,13 @@ class Writers(Operator):
                     done=[409],
                 )
 
-        for _ in self.paced(self.o.period):
+        def turns():
+            """Other islands withhold a rewound zone until its serial has passed those that were lost."""
+            yield from self.paced(self.o.period)
+            while now() < self.end + 100e6 and any((s - serial) % 2**32 < 2**31 for s in lost):
+                yield
+
+        for _ in turns():
             if comes and rng.random() < (0.04 if present else 0.15):
                 if present:
                     with self.span("remove", zone=zone):
@@ -166,6 +172,7 @@ class Writers(Operator):
                     break
                 if rcode in (8, 9) and (found := self.read_mark(zone)):
                     if found != ((serial + 1) % 2**32, str(count)) and found != (serial, mark):
+                        lost.append(serial + 1)
                         self.note(
                             "surprise",
                             zone=zone,

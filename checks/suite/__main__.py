@@ -106,11 +106,10 @@ def main() -> None:
         start = next((at for at, line in enumerate(lines) if line.startswith("Failures (")), None)
         shown = lines[-SHOWN_LINES:] if start is None else lines[start : start + SHOWN_LINES]
         print(f"== {job.name} failed. {pool.log(job)} has all its output.", *shown, sep="\n")
-    print(f"== {len(jobs)} jobs in {time.monotonic() - began:.0f} s")
-    print("Java:", ", ".join(f"{counts[kind]} {kind}" for kind in ("passed", "failed", "skipped")))
+    print(f"{len(jobs)} jobs took {time.monotonic() - began:.0f} s.")
+    print(", ".join(f"{counts[kind]} {kind}" for kind in ("passed", "failed", "skipped")))
     if not all(job.passed for job in jobs):
         sys.exit(f"interisland: a check has failed: {', '.join(job.name for job in failed)}")
-    print("All checks that ran have passed.")
 
 
 main()

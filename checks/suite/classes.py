@@ -99,5 +99,5 @@ def outcomes(reports: Path) -> tuple[Counter[str], dict[str, float]]:
             failed, skipped = tags & {"failure", "error"}, "skipped" in tags
             counts["failed" if failed else "skipped" if skipped else "passed"] += 1
             name = case.attrib["classname"].removeprefix(ROOT_PACKAGE).partition("$")[0]
-            seconds[name] += float(case.attrib["time"])
+            seconds[name] += float(case.attrib["time"].replace(",", ""))  # JUnit writes 1,105.3
     return counts, seconds

@@ -93,6 +93,12 @@ for host in 1, 2:
     clients[f"dnsperf{host}.txt"] = bg(f"dnsperf -s {MARS} {options}", f"dnsperf{host}.txt")
 assert not any(client.wait() for client in clients.values())
 capacity = sum(int(re.search(r"per second:\s+(\d+)", open(log).read())[1]) for log in clients)
+# That is too low while the code is being compiled. So it is raised to what an overload gets, until it settles.
+for label in b"p", b"q", b"r", b"s":
+    before, pressed = capacity, sum(offer(label, [2 * capacity] * 5)[0][2:]) // 3
+    capacity = max(before, pressed)
+    if capacity < 1.1 * before:
+        break
 time.sleep(3)
 rates = [capacity * 6 // 10] * 3 + [2 * capacity] * 10 + [capacity * 6 // 10] * 10
 good, longest = offer(b"m", rates)

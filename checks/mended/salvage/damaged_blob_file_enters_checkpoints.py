@@ -17,15 +17,16 @@ with scratch() as f, lab_up(
     def line(add):
         return json.dumps({"zone": "earth.", "add": add}).encode() + b"\n"
 
+    # Small enough that no checkpoint is due, even on one core, where they come soonest.
     lab.post_edits(
-        "earth", line([f'h{i}.earth. 60 IN TXT "{os.urandom(100).hex()}"' for i in range(12_000)])
+        "earth", line([f'h{i}.earth. 60 IN TXT "{os.urandom(100).hex()}"' for i in range(4_000)])
     )
 
     def blobs():
         return [
             path
             for path in Path(node["data"]).glob("scratch/state-*/*.blob")
-            if path.stat().st_size > 1 << 20
+            if path.stat().st_size > 400_000
         ]
 
     wait_for(blobs, 10, "a file of large values")
@@ -35,7 +36,7 @@ with scratch() as f, lab_up(
         sys.exit(2)
     if "--control" not in sys.argv:
         with open(blob, "r+b") as file:
-            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 500_000)[0] ^ 1]), 500_000)
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 200_000)[0] ^ 1]), 200_000)
     backup = subprocess.run(
         [PRODUCT, "backup", f / "backup", "--dir", lab.folder, "--island", "earth"],
         capture_output=True,

@@ -58,12 +58,22 @@ final class Availability {
             > (unchanged ? voters.size() / 2 : voters.size() - 1);
   }
 
-  /** Whether the node can read, and a full disk keeps it from saving a ticket. */
+  /**
+   * Whether the node can read, and a full disk keeps it from saving a ticket: its own, or one
+   * without which there is no majority. Its status shows a stop only at the next report.
+   */
   boolean lacksOnlyRoom(Machine machine) {
-    ClusterStatus status = machine.gateway().cluster().status();
-    return machine.gateway().fence().mayAnswer()
-        && machine.life().equals(cramped.get(machine))
-        && (status.diskNearlyFull() || status.condition() == ClusterStatus.Condition.STOPPED);
+    var cluster = machine.gateway().cluster();
+    List<Machine> voters = site.voters();
+    boolean own = isCramped(machine) && (cluster.status().diskNearlyFull() || cluster.isStopped());
+    boolean needed =
+        voters.stream().filter(each -> !isCramped(each)).count() <= voters.size() / 2
+            && cluster.diskNearlyFull();
+    return machine.gateway().fence().mayAnswer() && (own || needed);
+  }
+
+  private boolean isCramped(Machine machine) {
+    return machine.isUp() && machine.life().equals(cramped.get(machine));
   }
 
   private boolean isLongSound(Machine machine) {

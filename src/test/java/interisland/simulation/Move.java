@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A zone moves from island to island, and often back. The authority may choose the next island
@@ -49,11 +51,15 @@ final class Move implements Story {
   /** The records that an island acknowledged, and that nobody deletes. */
   private final List<Rr> saved = new ArrayList<>();
 
+  /** The last version, if its island had to remove it before another had it. */
+  private @Nullable Zone exported;
+
   private Site source;
   private Site target;
   private int serial = 1000;
   private int written;
   private boolean closed;
+  private boolean openedEarly;
 
   Move(SideZones zones) {
     this.zones = zones;
@@ -88,7 +94,7 @@ final class Move implements Story {
       serials.maySkip();
       sites.stream()
           .filter(this::holds)
-          .forEach(zones.random.nextInt(5) > 0 ? secrets::hide : secrets::publish);
+          .forEach(zones.random.nextInt(5) > 0 ? secrets::hide : this::publish);
     } else if (draw > 8 && hurries && deedForTarget().isPresent()) {
       deedForTarget().ifPresent(this::carryDeed);
     } else if (steps.isEmpty() || draw == 4) {
@@ -172,7 +178,7 @@ final class Move implements Story {
   public Optional<String> owed() {
     List<Runnable> steps = stepsLeft();
     if (holds(target) && zones.own(target, apex).isPresent() && secrets.isHiddenAt(target)) {
-      steps.add(() -> secrets.publish(target));
+      steps.add(() -> publish(target));
     }
     if (!steps.isEmpty() || !sites.stream().allMatch(this::knowsTheTargetHoldsIt)) {
       steps.forEach(Runnable::run);
@@ -229,7 +235,11 @@ final class Move implements Story {
   private Optional<Runnable> stepAt(Site site, Island island) {
     boolean holds = site.name().equals(island.directory().federation().holder(apex));
     if (island.suffixes().isOutdated(apex)) {
-      // Only a restore can bring a suffix back without its zone, and an island that has
+      Zone copy = island.state().view().zones().get(apex);
+      if (holds && copy != null && serials.isLast(copy) && hasLostItsPromise(island)) {
+        return Optional.of(() -> exportAndRemove(site, copy));
+      }
+      // Otherwise only a restore can bring a suffix back without its zone, and an island that has
       // forgotten its deed cannot tell what that named.
       boolean forced = (holds && zones.hasRestored()) || island.feeds().isUnpromised(apex);
       return Optional.of(
@@ -253,6 +263,20 @@ final class Move implements Story {
     return present == null ? Optional.of(() -> add(island)) : Optional.empty();
   }
 
+  /** Papers name no version if the suffix was opened and passed on ahead of the earlier ones. */
+  private boolean hasLostItsPromise(Island holder) {
+    return openedEarly
+        && !zones.hasRestored()
+        && !holder.feeds().awaitsPapers(apex)
+        && cannotCheckFiles(holder);
+  }
+
+  /** As the refusal of a plain removal advises. */
+  private void exportAndRemove(Site site, Zone copy) {
+    exported = copy;
+    zones.order(site, new OwnZoneCommand.Remove(apex));
+  }
+
   /** With no papers to check it by, the operator must know which island's export is the last. */
   private Optional<Zone> lastExport() {
     return sites.stream()
@@ -265,6 +289,15 @@ final class Move implements Story {
   private void offer(DirectoryCommand order) {
     write(wildcard);
     zones.order(sites.getFirst(), order);
+  }
+
+  /** The order also opens the suffix. */
+  private void publish(Site site) {
+    openedEarly |=
+        site.voters().stream()
+            .filter(Machine::serves)
+            .anyMatch(machine -> machine.gateway().island().feeds().awaitsPapers(apex));
+    secrets.publish(site);
   }
 
   private void open(Site site) {
@@ -285,7 +318,9 @@ final class Move implements Story {
     if (export.isPresent()) {
       // `zone add` keeps the serial too, unless a later one may have been shown.
       zones.add(target, export.get(), !zones.hasRestored());
-    } else if (takesAnyFile(taker) || zones.hasRestored()) {
+    } else if (cannotCheckFiles(taker) && !zones.hasRestored() && serials.hasAnyVersion()) {
+      newestExport().ifPresent(zone -> zones.add(target, zone, true)); // as the refusal advises
+    } else if (takesAnyFile(taker) || cannotCheckFiles(taker) || zones.hasRestored()) {
       zones.require(
           target,
           apex,
@@ -295,12 +330,35 @@ final class Move implements Story {
     }
   }
 
+  /** It draws nothing, so that looking does not change the story. */
+  private Optional<Zone> newestExport() {
+    Stream<Zone> kept =
+        zones
+            .world
+            .machines()
+            .filter(Machine::serves)
+            .flatMap(
+                machine ->
+                    Stream.ofNullable(machine.gateway().island().state().view().zones().get(apex))
+                        .filter(zone -> zone.info().origin().equals(machine.site.name())));
+    return Stream.concat(Stream.ofNullable(exported), kept).filter(serials::isLast).findFirst();
+  }
+
+  private boolean cannotCheckFiles(Island taker) {
+    return refusalOfAnyFile(taker).filter(why -> why.contains("cannot check")).isPresent();
+  }
+
   /** It does if no zone is awaited, or the suffix moved before it had a zone. */
   private boolean takesAnyFile(Island taker) {
+    return refusalOfAnyFile(taker).isEmpty();
+  }
+
+  private Optional<String> refusalOfAnyFile(Island taker) {
     try {
-      return !taker.feeds().isPromised(apex, new byte[Sha256.BYTES], false);
-    } catch (Refusal _) {
-      return false;
+      var _ = taker.feeds().isPromised(apex, new byte[Sha256.BYTES], false);
+      return Optional.empty();
+    } catch (Refusal refusal) {
+      return Optional.of(refusal.getMessage());
     }
   }
 

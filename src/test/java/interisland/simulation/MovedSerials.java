@@ -123,6 +123,10 @@ final class MovedSerials {
     }
   }
 
+  boolean hasAnyVersion() {
+    return last != null;
+  }
+
   /** Whether no island has made a later version than this. */
   boolean isLast(Zone zone) {
     return last != null && Arrays.equals(zone.head().digest(), last.head().digest());
@@ -133,9 +137,14 @@ final class MovedSerials {
     return last == null || hasRecordsOf(last, zone);
   }
 
-  /** Whether a restored holder has only moved the serial on. No update repeats an address. */
+  /**
+   * Whether the holder has only moved the serial on: to the next, or further if it was restored. No
+   * update repeats an address.
+   */
   private boolean isLeap(Zone old, Zone zone) {
-    return restored.contains(zones.world.site(zone.info().origin())) && hasRecordsOf(old, zone);
+    int step = Serials.of(requireNonNull(zone.soa())) - Serials.of(requireNonNull(old.soa()));
+    return (step == 1 || restored.contains(zones.world.site(zone.info().origin())))
+        && hasRecordsOf(old, zone);
   }
 
   private static boolean hasRecordsOf(Zone old, Zone zone) {

@@ -83,7 +83,7 @@ final class Rollback {
             Invariant.LOAD_UNDOES_NO_UPDATE,
             Invariant.RESTORED_STAYS_SHUT,
             Invariant.NO_CRASH));
-    world.space.tap = (_, _) -> {};
+    trial.requests.stop();
     trial.faults.heal();
     origin.machines().forEach(Machine::kill);
     world.run(QUIET_MS);

@@ -14,7 +14,9 @@ import interisland.node.gateway.Genesis.OwnZone;
 import interisland.node.gateway.Island;
 import interisland.origin.update.Transaction;
 import interisland.replication.feed.FeedStatus;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.ask.Sources;
+import interisland.replication.partial.wire.SwitchCause;
 import interisland.simulation.Blueprint.Hours;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -220,6 +222,71 @@ class SilentHubTest {
     assertThat(source()).isEqualTo("earth");
   }
 
+  /** Each change of source asks for every held name again. */
+  @Test
+  @KnownBug("rejoins-after-two-steps")
+  void twoStepsInOneRoundTripDoNotMakeTheMissesLeaveAndRejoin() {
+    world = new World(blueprint(List.of(), List.of(), Hours.ALWAYS), 1).start();
+    world.site("outpost").machines().forEach(each -> sources(each).trust(Set.of("hub")));
+    miss("a.earth.");
+    runHours(1);
+    assertThat(source()).isEqualTo("hub");
+    Sources sources = sources(world.site("outpost").machines().getFirst());
+    long joins = sources.changes(SwitchCause.JOINED);
+    world.space.direction("outpost", "hub").down = true;
+    var subscribe = new FeedCommand.Subscribe(List.of(ZonePattern.of("absent.earth.")));
+    world.await(island("outpost").state().propose(subscribe));
+    var transport = island("outpost").transport();
+    assertThat(
+            world.runUntil(
+                () -> transport.unacknowledgedSince("hub", Channel.CONTROL).isPresent(), 10_000))
+        .isTrue();
+
+    for (int step = 0; step < 2; step++) {
+      world.skip(World.HOUR);
+      world.run(300);
+    }
+    world.space.direction("outpost", "hub").down = false;
+    runHours(0.75);
+
+    assertThat(sources.changes(SwitchCause.JOINED)).as("rejoins-after-two-steps").isEqualTo(joins);
+  }
+
+  @Test
+  void aHubAnswersWhileTheOriginIsCutOff() {
+    missWhileEarthIsCutOffAt(7);
+    assertThat(island("outpost").tickets().open()).isZero();
+  }
+
+  @Test
+  @KnownBug("hub-behind-the-cut")
+  void aHubAnswersThoughTheQuickestWayToItLeadsThroughTheOrigin() {
+    missWhileEarthIsCutOffAt(3);
+    assertThat(island("outpost").tickets().open()).as("hub-behind-the-cut").isZero();
+  }
+
+  /** From 02:00 to 06:00, the way through Earth beats the hub's own link. */
+  private void missWhileEarthIsCutOffAt(int hour) {
+    Blueprint blueprint = blueprint(List.of(ZonePattern.of("earth.")), List.of());
+    blueprint.contacts.clear();
+    Hours mornings = new Hours(2 * World.HOUR, 6 * World.HOUR, World.DAY, Contact.FOR_EVER);
+    blueprint
+        .link("outpost", "hub", Hours.ALWAYS, 64_000, World.MINUTE, Noise.NONE)
+        .link("hub", "earth", Hours.ALWAYS, 64_000, 10, Noise.NONE)
+        .link("outpost", "spare", Hours.ALWAYS, 64_000, 10, Noise.NONE)
+        .link("spare", "earth", mornings, 64_000, 10, Noise.NONE);
+    world = new World(blueprint.speed(20), 1).start();
+    world.site("outpost").machines().forEach(each -> sources(each).trust(Set.of("hub")));
+    miss("a.earth.");
+    runHours(0.2);
+    world.skip(hour * World.HOUR);
+    runHours(0.2);
+    assertThat(source()).isEqualTo("hub");
+    world.space.cutOff("earth", true);
+    miss("b.earth.");
+    runHours(0.75);
+  }
+
   /** An island that takes all its links for silent would never go round its hub. */
   @Test
   void aGatewayThatLeadsAgainHasForgottenWhoWasSilent() {
@@ -301,7 +368,7 @@ class SilentHubTest {
   }
 
   private void runHours(double hours) {
-    world.run((long) (hours * World.HOUR / SPEED));
+    world.run((long) (hours * World.HOUR / world.speed));
   }
 
   private Island island(String name) {

@@ -191,7 +191,7 @@ public enum AlarmKind {
   PRIMARY_UNREACHABLE("A primary did not reply, or a transfer broke off", "Bring the primary back"),
   REPLICA_REPAIRING("A partial replica waits to be sent afresh", "Wait for the next round trip"),
   RESOLVER_FAILING(
-      "The recursive resolver for [outside names](../guide/existing-dns.md) fails",
+      "The recursive resolver for [outside names](../guide/outside-names.md) fails",
       "Check the resolver"),
   RESOLVER_FULL(
       "A resolver's zone holds as many names as it may", "Raise its limit, or drop names"),

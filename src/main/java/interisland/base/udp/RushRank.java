@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** What a {@link Rush} does to each kind of thread. */
 enum RushRank {
   /** A miss waits for each of these in turn, and is as late as any other lookup. */
-  TICKETS(WRITES, LOOKUPS, 0, "tickets", "peer-in", "fence"),
+  TICKETS(WRITES, LOOKUPS, 0, "tickets", "peer-in", "peer-out", "fence"),
   SENDERS(ORDINARY, LOOKUPS, 0, "peer-out"),
 
   /** The drain and updates can wait for a moment. */

@@ -2,6 +2,7 @@ package interisland.cluster.peer;
 
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
+import interisland.base.udp.ThreadPriority;
 import interisland.cluster.peer.Redial.Outcome;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -150,6 +151,8 @@ final class PeerConnection {
         throw new IOException("the peer did not welcome us");
       }
       alarms.clear(ALARM, address);
+      // Heartbeats wait behind a long append, so a starved sender would cost an election.
+      (paced ? ThreadPriority.ORDINARY : ThreadPriority.WRITES).claim();
       do {
         connection.finish();
         for (byte[] message; (message = next()) != null; connection.finish()) {

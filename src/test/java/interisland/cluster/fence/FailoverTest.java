@@ -2,6 +2,7 @@ package interisland.cluster.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.cluster.log.Floor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -198,6 +199,20 @@ class FailoverTest {
     island.loss = 0;
     island.scheduler.runFor(45_000);
     assertThat(island.node("a").fence.lossyPeers()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("outages-pass-for-loss")
+  void twoOutagesAreNotTakenForALossyPath() {
+    for (int outage = 0; outage < 2; outage++) {
+      island.scheduler.runFor(2000);
+      island.cutLinks.add("ab");
+      island.scheduler.runFor(7000);
+      island.cutLinks.clear();
+    }
+    island.scheduler.runFor(15_000);
+
+    assertThat(island.node("a").fence.lossyPeers()).as("outages-pass-for-loss").isEmpty();
   }
 
   @Test

@@ -66,6 +66,52 @@ class CarriedReplicaTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(moveOn(takers));
   }
 
+  /** Mars still takes Luna for the holder when Luna's tail has led it past Luna's first version. */
+  @ParameterizedTest
+  @ValueSource(strings = {"titan luna", "earth titan"})
+  void norDoesATailThatOvertakesTheListAndTheDeed(String takers) {
+    startWithTitan();
+    edit(earth, 2);
+    move(earth, luna);
+    sea.network.lost = sent -> sent.from().equals("earth") && isBulk(sent);
+    reconnect();
+    sea.couriers.holdUp("mars");
+    sea.network.lost = sent -> sent.to().equals("mars") && !isBulk(sent);
+    Island holder = moveOn(takers);
+
+    askEarthForTheTailAfter(0);
+    sea.run(130_000);
+    cutMarsOff();
+    sea.network.lost = _ -> false;
+    move(holder, earth);
+
+    assertMarsGetsEverySerial(earth);
+  }
+
+  /** Mars has the version that the strand began with, which is not Titan's first. */
+  @Test
+  void norDoesASuffixThatIsOpenedAheadOfItsLongPapers() {
+    hearOfTheOfferToLuna(0);
+    cutMarsOff();
+    addAtLuna();
+    edit(luna, 2);
+    Island titan = sea.islands.get("titan");
+    luna.feeds.sendPapersApart();
+    sea.network.lost = sent -> sent.from().equals("luna") && sent.to().equals("titan");
+    offer("titan");
+    assertThat(titan.feeds.awaitsPapers(APEX)).isTrue();
+    titan.order(new FeedCommand.Open(List.of(APEX)));
+    Zone export = luna.zone(FARM);
+    titan.replica.entry(() -> titan.install(export));
+    edit(titan, 2);
+
+    sea.couriers.release("mars");
+    sea.network.open = (from, to) -> !(from.equals("luna") && to.equals("mars"));
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
   /** Mars sees the first moves, in which the zone does not change, and so no tail of it is left. */
   @ParameterizedTest
   @CsvSource({"luna, earth luna", "titan luna, titan luna", "titan luna earth, titan luna"})
@@ -133,16 +179,20 @@ class CarriedReplicaTest extends AbsentSubscriber {
     move(earth, luna);
     sea.network.sent.clear();
     sea.network.silenceUnnoticed = true;
-    var question = new Control.AskTails(List.of(Control.Place.inTail(APEX, 2)));
 
     for (int i = 0; i < 2; i++) {
-      byte[] message = new Control("earth", 0, question).encode();
       sea.network.open = (from, _) -> from.equals("mars");
-      mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.CONTROL, message));
+      askEarthForTheTailAfter(2);
       sea.run(2000);
     }
 
     assertThat(sea.network.sent).filteredOn(AbsentSubscriber::isBulk).hasSize(2);
+  }
+
+  private void askEarthForTheTailAfter(long sequence) {
+    var question = new Control.AskTails(List.of(Control.Place.inTail(APEX, sequence)));
+    byte[] message = new Control("earth", 0, question).encode();
+    mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.CONTROL, message));
   }
 
   private Island moveInSight(String takers) {

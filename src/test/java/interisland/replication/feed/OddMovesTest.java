@@ -1,7 +1,9 @@
 package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.Transport;
@@ -132,6 +134,27 @@ class OddMovesTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(titan);
   }
 
+  /** Earth would drop its copy as soon as any file was listed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"luna", "titan"})
+  void aFileThatNoPapersCanCheckMustBeForced(String name) {
+    startWithTitan();
+    sea.couriers.holdUp("luna");
+    offer("luna");
+    earth.order(new FeedCommand.Release(APEX));
+    sea.offer(FARM, name);
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+    sea.run(70_000);
+    Island taker = sea.islands.get(name);
+    assertThat(taker.feeds.isAwaited(APEX)).isTrue();
+    byte[] other = earth.zone("earth.").head().digest();
+
+    assertThatThrownBy(() -> taker.feeds.isPromised(APEX, other, false))
+        .hasMessageContainingAll("cannot check this file", "--force");
+    assertThat(taker.feeds.isPromised(APEX, other, true)).isFalse();
+  }
+
   @Test
   void aReleasedZoneStaysIfItsSuffixComesBackAheadOfItsPapers() {
     startAndCutMarsOff();
@@ -187,6 +210,55 @@ class OddMovesTest extends AbsentSubscriber {
     assertMarsGetsEverySerial(earth);
   }
 
+  /** Luna passes the suffix back before the papers that name the zone's sequence have come. */
+  @Test
+  void norDoLongPapersThatHaveLostTheSequenceTakeItBack() {
+    sea = new Archipelago("earth-luna");
+    earth = sea.found("earth");
+    luna = sea.found("luna");
+    earth.add(FARM, 3);
+    edit(earth, 2);
+    restoreLuna();
+    earth.feeds.sendPapersApart();
+    luna.feeds.sendPapersApart();
+    sea.network.open = (_, _) -> false;
+    luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    offer("luna");
+    offer("earth");
+    assertThat(earth.feeds.awaitsPapers(APEX)).isTrue();
+
+    reconnect();
+
+    assertThat(earth.feeds.awaitsPapers(APEX)).isFalse();
+    assertThat(earth.zone(FARM).head().sequence()).isEqualTo(2);
+  }
+
+  /** Titan keeps its first version for Luna, and so lists one that Mars's replica is past. */
+  @Test
+  void aSubscriberTakesAZoneThatBeginsAgainAtALowerSequence() {
+    startWithTitan();
+    Island titan = sea.islands.get("titan");
+    edit(earth, 2);
+    restoreLuna();
+    sea.network.open = (from, to) -> !from.equals("luna") && !to.equals("mars");
+    luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.couriers.holdUp("luna");
+    offer("luna");
+    sea.offer(FARM, "titan");
+    luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    sea.run(70_000);
+    Zone export = earth.zone(FARM);
+    titan.replica.entry(() -> titan.install(export));
+    titan.order(new FeedCommand.Open(List.of(APEX)));
+    edit(titan, 1);
+    assertThat(titan.zone(FARM).head().sequence()).isEqualTo(1);
+
+    sea.network.open = (from, _) -> !from.equals("luna");
+    sea.couriers.release("mars");
+
+    sea.awaitEqual(FARM, titan, mars);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSuffixMovesOnIfItsLongPapersWereLost(boolean deedComesLast) {
@@ -205,6 +277,28 @@ class OddMovesTest extends AbsentSubscriber {
     offer("titan");
 
     assertThat(luna.directory.federation().holder(APEX)).isEqualTo("titan");
+  }
+
+  /** Earth's papers reach Luna after Titan's, and both before Titan's deed. */
+  @Test
+  @KnownBug("old-long-papers-oust-new-ones")
+  void longPapersOfAnEarlierStayLeaveTheLaterOnes() {
+    startWithTitan();
+    earth.feeds.sendPapersApart();
+    sea.islands.get("titan").feeds.sendPapersApart();
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("luna"));
+    offer("luna");
+    luna.order(new FeedCommand.Open(List.of(APEX)));
+    offer("titan");
+    sea.couriers.holdUp("luna");
+    offer("luna");
+    reconnect();
+
+    sea.couriers.release("luna");
+    sea.run(70_000);
+
+    assertThat(luna.directory.federation().holder(APEX)).isEqualTo("luna");
+    assertThat(luna.feeds.awaitsPapers(APEX)).as("old-long-papers-oust-new-ones").isFalse();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.RunningLab;
 import interisland.tools.lab.Shell;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,8 +25,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** Drives the dashboard in Chromium, and leaves screenshots in the lab's folder. */
@@ -59,26 +56,7 @@ class DashboardIT {
                 + "every_s=86400\n"
                 + contact("orbiter", "tharsis", 0, 28_800, 0.05)
                 + "every_s=43200\n");
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(where("chromium"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-proxy-server",
-                "--window-size=1280,1000");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(where("chromedriver")).build(),
-            options);
+    browser = Chromium.open("--window-size=1280,1000");
     browser.get(lab.endpoints().node("tharsis-1").http());
   }
 
@@ -496,9 +474,5 @@ class DashboardIT {
   private void screenshot(String name) throws IOException {
     Files.write(
         lab.lab().folder().resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
-  }
-
-  private static File where(String program) {
-    return new File(Shell.run("sh", "-c", "command -v \"$0\"", program).ok().strip());
   }
 }

@@ -3,7 +3,6 @@ package interisland.serve.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.tools.lab.Shell;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,8 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The dashboard's scripts in Chromium, with stand-ins for a gateway. */
 class DashboardScriptsIT {
@@ -189,25 +186,7 @@ class DashboardScriptsIT {
   @BeforeAll
   static void open() {
     List.of("chromium", "chromedriver").forEach(Shell::require);
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(where("chromium"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-proxy-server");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(where("chromedriver")).build(),
-            options);
+    browser = Chromium.open();
   }
 
   @AfterAll
@@ -215,9 +194,5 @@ class DashboardScriptsIT {
     if (browser != null) {
       browser.quit();
     }
-  }
-
-  private static File where(String program) {
-    return new File(Shell.run("sh", "-c", "command -v \"$0\"", program).ok().strip());
   }
 }

@@ -319,20 +319,19 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     return added.head().sequence() >= least && given.sequence() < least;
   }
 
-  /** Renumbers a zone that was added ahead of its papers, and that no other island has seen. */
+  /** Renumbers a zone that is here ahead of its papers and is not listed, but never backwards. */
   private void goOnFrom(FollowerTable.Followed given, Zone added, List<String> islands) {
     Name apex = added.apex();
     Followers followers = registry.takeOwn().followers;
     UnopenedZones.Start start = registry.tenures.unopened.start(apex);
     long first = start != null ? start.sequence() : context.ledger().oldestSequence(apex);
+    // Others may have seen a zone that has come back, whose sequence was lost on the way.
+    long from = Math.max(first, given.sequence());
     Head head = added.head();
-    context
-        .ledger()
-        .passTo(apex, added.info(), head.at(head.sequence() - first + given.sequence()));
-    registry.tenures.unopened.renumber(apex, given.sequence());
+    context.ledger().passTo(apex, added.info(), head.at(head.sequence() - first + from));
+    registry.tenures.unopened.renumber(apex, from);
     if (start != null && !context.suffixes().isClosed(apex)) {
-      followers.set(
-          apex, given.sequence(), islands, Strand.entering(given.strand(), start.digest()));
+      followers.set(apex, from, islands, Strand.entering(given.strand(), start.digest()));
       followers.noteFirstAt(apex, OptionalLong.of(start.time()));
     } else {
       followers.set(apex, Cursor.NONE, islands, given.strand());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
+import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.federation.Party;
 import interisland.origin.serial.OwnSerials;
@@ -63,11 +64,21 @@ public record Partings(Context context, Registry registry) {
     if (!registry.tenures.isAheadOfPapers(apex)) {
       return zone;
     }
-    long least = Strand.sequenceWithoutPapers(requireNonNull(registry.tenures.deeds().of(apex)));
+    Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
+    long least = Strand.sequenceWithoutPapers(deed);
     if (zone.head().sequence() < least) {
-      context.ledger().passTo(apex, zone.info(), zone.head().at(least));
+      long first = followsOtherVersions(zone) ? Strand.sequenceInMidStrand(deed) : least;
+      context.ledger().passTo(apex, zone.info(), zone.head().at(first));
     }
     return requireNonNull(context.zone(apex));
+  }
+
+  /** Whether the zone goes on in a strand that began with other records. */
+  private boolean followsOtherVersions(Zone zone) {
+    Strand before = registry.takeOwn().followers.strand(zone.apex());
+    return before != null
+        && before.began() != before.reached()
+        && entering(zone).began() == before.began();
   }
 
   /** Call it before our own list takes a change, while the subscribers' places are still known. */

@@ -10,6 +10,7 @@ import interisland.federation.Title;
 import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.state.Carried;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
@@ -56,7 +57,8 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     feed.forks.removeApex(apex);
     Carried carried = feed.forks.carried(apex);
     if (carried == null || carried.head().sequence() != zone.head().sequence()) {
-      feed.forks.carry(apex, new Carried(feed.origin, zone.head()));
+      Moment now = Moment.of(context.replica().time(), context.replica());
+      feed.forks.carry(apex, new Carried(feed.origin, zone.head(), now));
     }
     replicas.withdraw(feed, apex);
     return true;
@@ -184,7 +186,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
           .carry(apex, carried.heldBy(deed.holder(), deed.since()));
     }
     Feed holder = registry.peek(deed.holder());
-    if (holder == null || !hasSpoken(holder, apex)) {
+    if (holder == null || !hasSpoken(holder, apex) || isOvertaken(holder, apex, carried)) {
       return false;
     }
     Listing listing = holder.catalog.get(apex);
@@ -203,11 +205,25 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
         && (nearest == null || !nearest.hasMoved());
   }
 
+  /**
+   * Whether a tail has led the replica past the holder's first version, and the list that names
+   * that version may be older than the tail. The zone has then moved on, and the news is due.
+   */
+  private boolean isOvertaken(Feed holder, Name apex, Carried carried) {
+    long first = firstCopy(holder, apex);
+    return first != Cursor.NONE
+        && first < carried.head().sequence()
+        && holder.heartbeat.madeAfter().ageMs(context.replica())
+            >= carried.reached().ageMs(context.replica());
+  }
+
   private boolean goOn(Feed feed, Zone zone, Deed deed, Listing listing) {
     Name apex = zone.apex();
     Feed holder = registry.follow(deed.holder());
     long first = firstCopy(holder, apex);
-    if (first == zone.head().sequence() || beganWithoutPapers(holder, deed, zone)) {
+    if (first == zone.head().sequence()
+        || beganWithoutPapers(holder, deed, zone)
+        || (first == Strand.sequenceInMidStrand(deed) && hasEveryTail(feed, zone, deed, first))) {
       Carried carried = requireNonNull(feed.forks.carried(apex));
       context.ledger().passTo(apex, zone.info(), zone.head().at(first));
       feed.forks.carry(apex, carried.heldBy(holder.origin, deed.since()));
@@ -221,22 +237,32 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   /** Has the replica drain at the next island that may lead it to a sequence, or else drops it. */
   private boolean drainOnward(Feed feed, Zone zone, Deed deed, long first) {
     Name apex = zone.apex();
-    long sequence = zone.head().sequence();
-    Carried carried = requireNonNull(feed.forks.carried(apex));
-    Carried now = carried.heldBy(deed.holder(), deed.since());
-    Optional<String> between =
-        Stream.concat(
-                first > sequence ? islandsBefore(deed, carried) : Stream.empty(),
-                islandsWithTail(apex, sequence))
-            .filter(island -> isOtherIsland(island) && !now.asked().contains(island))
-            .findFirst();
+    Optional<String> between = nextToAsk(feed, zone, deed, first);
     if (between.isEmpty()) {
       return drop(feed, apex);
     }
     Feed next = registry.follow(between.get());
-    feed.forks.carry(apex, now.asking(next.origin));
+    Carried carried = requireNonNull(feed.forks.carried(apex));
+    feed.forks.carry(apex, carried.heldBy(deed.holder(), deed.since()).asking(next.origin));
     drainAt(feed, zone, next, epochAt(next, feed, zone));
     return true;
+  }
+
+  private Optional<String> nextToAsk(Feed feed, Zone zone, Deed deed, long first) {
+    long sequence = zone.head().sequence();
+    Carried carried = requireNonNull(feed.forks.carried(zone.apex()));
+    List<String> asked = carried.heldBy(deed.holder(), deed.since()).asked();
+    return Stream.concat(
+            first > sequence ? islandsBefore(deed, carried) : Stream.empty(),
+            islandsWithTail(zone.apex(), sequence))
+        .filter(island -> isOtherIsland(island) && !asked.contains(island))
+        .findFirst();
+  }
+
+  /** Whether a replica from before a holder that had no papers has all that the givers keep. */
+  private boolean hasEveryTail(Feed feed, Zone zone, Deed deed, long first) {
+    return zone.head().sequence() < Strand.sequenceWithoutPapers(deed)
+        && nextToAsk(feed, zone, deed, first).isEmpty();
   }
 
   /** Whether the holder began with the replica's version, though it did not know its sequence. */

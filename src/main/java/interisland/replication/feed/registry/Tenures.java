@@ -479,9 +479,19 @@ public final class Tenures {
             || registry.moves.hasCededZoneOver(name));
   }
 
-  /** Whether a file is the very version that a deed promised. Refuses another, unless forced. */
+  /**
+   * Whether a file is the very version that a deed promised. Unless it is forced, it refuses
+   * another, and any file while that version is not known.
+   */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     Papers.Promise promised = state.awaited.get(apex);
+    if (promised != null && promised.isPartOfZoneAt(Deed.NOBODY) && !force) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          ("this island was not told the last version of %s, so it cannot check this file."
+                  + " See that it is the newest export of the island that last had the zone, and then use --force")
+              .formatted(apex));
+    }
     if (promised == null || promised.isAny()) {
       return false;
     }

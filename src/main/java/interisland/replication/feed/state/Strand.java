@@ -22,6 +22,14 @@ public record Strand(long began, long reached) {
     return Math.clamp(deed.since(), 0, 1L << 42) << 4;
   }
 
+  /**
+   * The same for a zone whose strand began with other records. Subscribers could otherwise take the
+   * start of the strand for the island's first version.
+   */
+  public static long sequenceInMidStrand(Deed deed) {
+    return sequenceWithoutPapers(deed) + 1;
+  }
+
   /** The strand of a zone that is listed with this digest. */
   public static Strand entering(@Nullable Strand before, byte[] digest) {
     long version = Control.Version.checkOf(digest);
