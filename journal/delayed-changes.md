@@ -94,3 +94,27 @@ It costs one row for each name of a small update, and two for each log entry wit
 ## What an independent check found of the leases
 
 A timely update that waited over 2 s behind a large transaction was refused as overtaken by it, though they shared no name. A large transaction is now dated by when it reached its gateway. That mended TCP alone: a time of signing is rounded down, so a second is now allowed for that too.
+
+## One date for every change
+
+Nine scripts then showed that each kind of client had its own rule, and each rule a hole. All now share one: a change has a date, and once it is 2 s old the log refuses it if one of its names has been changed since, by any host or path.
+
+| client | date |
+|---|---|
+| a command | its last stamp. It is still judged by zone, as the manual promises. |
+| RFC 2136, by UDP, TCP or `/dns-query` | its time of signing, but no later than its arrival |
+| a call without a stamp | now, while its bytes flow; after a stall of 2 s, the stall's start (`Stalls`). A connection's first call begins at the accept. |
+
+| option | verdict |
+|---|---|
+| Date an update by its handshake | The handshake can be held up too, and a connection that was opened for lookups made timely updates look old. Deleted with `UpdateConnection`. |
+| Count only the same host's changes against a datagram | It spared slow clocks, and let a hung disk or a slow path undo anyone else's change. A refusal can be retried, and a loss is silent. |
+| Count a bulk request as a change of all names | With every host counting, a slow clock would be shut out of a zone that has uploads. `BulkChanges` stores four bytes a name, in one row for each request. |
+| Date a fast clock's update by its arrival alone | That would have given up what the handshake did catch. A time of signing that has yet to come is ignored, and the start of the connection's silence is used. |
+| Fold `SigningOrder` into `LastChanges` | Its rows must last as long as the signature, and those of `LastChanges` for a fixed time. It stays, and notes when the log took each update. |
+| Delete the test for pauses | It alone catches a fast clock's update that waited out a stopped gateway. It stays. |
+| Give stamped calls no grace once they are late | They wait out their stamps, so the grace loses nothing, and a busy log would refuse more uploads. |
+
+**Cost.** A client whose clock is N s slow gets SERVFAIL for a name that another changed in the last N s, and for N s after an order that names its zone. So does one that is late by over 250,000 names of bulk updates. Two clients without stamps that change one name during a stall of over 2 s no longer both succeed.
+
+**What no rule can tell apart.** A call without a stamp that is held up whole, with its handshake or on a reused connection, has the bytes and the timing of a new one.

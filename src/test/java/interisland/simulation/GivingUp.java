@@ -1,18 +1,30 @@
 package interisland.simulation;
 
+import interisland.base.time.MissionClock;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.origin.update.Editor;
 import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
+import interisland.origin.update.Updater;
+import java.net.InetAddress;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.crypto.spec.SecretKeySpec;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIG;
+import org.xbill.DNS.Update;
 
 /**
  * A client adds a record, gives up, waits for its stamp to run out, and deletes the record by
  * another way. The addition is held up in the network, or by whatever befalls its gateway. It must
- * never follow the deletion.
+ * never follow the deletion. Every second addition is a signed datagram from another host.
  */
 final class GivingUp implements Story {
   private static final long PATIENCE_MS = 2000;
@@ -55,11 +67,35 @@ final class GivingUp implements Story {
   }
 
   private void send(Machine machine, Addition addition) {
+    if (addition.sender.id() % 2 == 0) {
+      zones.referee.expect(machine, sendSigned(machine, addition), _ -> check());
+      return;
+    }
     var change = new Transaction(apex, List.of(), List.of(addition.record));
     zones.referee.expect(
         machine,
         machine.gateway().updater().apply(List.of(change), () -> {}, addition.sender),
         _ -> check());
+  }
+
+  private CompletableFuture<?> sendSigned(Machine machine, Addition addition) {
+    long signedAt = addition.sender.heard().get().time();
+    Update update = new Update(apex.toDnsjava());
+    update.getHeader().setID(0);
+    update.add(addition.record.toDnsjava());
+    var secret = new SecretKeySpec(new byte[32], "HmacSHA256");
+    var clientClock = Clock.fixed(Instant.ofEpochMilli(signedAt), ZoneOffset.UTC);
+    new TSIG(TSIG.HMAC_SHA256, apex.toDnsjava(), secret, clientClock).apply(update, null);
+    MissionClock clock = machine.gateway().island().state().clock();
+    long ageMs = (long) (Math.max(0, clock.now() - signedAt) / clock.speed());
+    var arrival =
+        new Updater.Arrival(
+            InetAddress.getLoopbackAddress(), Updater.NO_CONNECTION, ageMs, Editor.UNKNOWN);
+    return machine
+        .gateway()
+        .updater()
+        .update(update, arrival, () -> true, () -> {})
+        .exceptionally(_ -> Rcode.SERVFAIL);
   }
 
   @Override

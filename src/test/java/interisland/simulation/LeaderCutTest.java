@@ -2,14 +2,17 @@ package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.Member;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.node.gateway.Genesis.OwnZone;
 import interisland.origin.update.Applied;
+import interisland.origin.update.LastChanges;
 import interisland.origin.update.Transaction;
 import interisland.zone.file.ZoneFiles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +99,27 @@ class LeaderCutTest {
     var later = update(follower);
     world.run(500);
     assertThat(later).isCompletedWithValue(0);
+  }
+
+  @Test
+  void aChangeOfMembersThatIsGivenUpBeforeItsFirstStepIsDropped() {
+    start(1);
+    var cluster = site.leader().orElseThrow().gateway().cluster();
+    List<Member> voters = cluster.status().voters();
+    var wanted = new AtomicReference<CompletableFuture<?>>(CompletableFuture.completedFuture(true));
+    var mistyped =
+        cluster.changeMembers(
+            follower().member.name(), new Member("absent", "10.9.9.9:7053"), wanted::get);
+    world.run(1000);
+    assertThat(mistyped).isNotDone();
+    wanted.set(CompletableFuture.failedFuture(LastChanges.overtaken()));
+    world.run(1000);
+    assertThat(mistyped).isCompletedExceptionally();
+
+    var removal = cluster.changeMembers(follower().member.name(), null, wanted::get);
+    world.run(5000);
+    assertThat(removal).isCompletedExceptionally();
+    assertThat(cluster.status().voters()).isEqualTo(voters);
   }
 
   @Test

@@ -368,8 +368,16 @@ public final class ClusterNode implements ReplicatedLog {
 
   private CompletableFuture<List<Member>> changeMembers(
       @Nullable String leaving, @Nullable Member joining) {
+    return changeMembers(leaving, joining, () -> CompletableFuture.completedFuture(true));
+  }
+
+  /** Removes a voter, adds one or does both, unless {@code stillWanted} fails before a step. */
+  public CompletableFuture<List<Member>> changeMembers(
+      @Nullable String leaving,
+      @Nullable Member joining,
+      Supplier<CompletableFuture<?>> stillWanted) {
     CompletableFuture<List<Member>> done = new CompletableFuture<>();
-    environment.raft().execute(() -> started().changeMembers(leaving, joining, done));
+    environment.raft().execute(() -> started().changeMembers(leaving, joining, stillWanted, done));
     return onStateLoop(done);
   }
 

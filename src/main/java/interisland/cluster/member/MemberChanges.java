@@ -34,6 +34,9 @@ final class MemberChanges {
   /** How long an order may wait for a leader, or for the new node to show itself. */
   private static final int PATIENCE_TICKS = 60;
 
+  /** How long an order that is no longer wanted waits to see if its first step was made. */
+  private static final int LAST_TICKS = 4;
+
   /** One step of an order. */
   record Step(Member member, boolean add) {
     boolean isDoneIn(List<Member> voters) {
@@ -53,6 +56,13 @@ final class MemberChanges {
     /** A replacement takes no step until the log has it. */
     Operation.@Nullable Replacing unnoted;
 
+    /** Fails once its giver has given up. It is asked until a step is made. */
+    final Supplier<CompletableFuture<?>> stillWanted;
+
+    /** Whether the leader has been asked for a step. */
+    boolean asked;
+
+    boolean unwanted;
     int ticks;
 
     Order(
@@ -60,7 +70,9 @@ final class MemberChanges {
         List<Step> steps,
         Operation.@Nullable Replacing unnoted,
         @Nullable Refusal unlessNoted,
+        Supplier<CompletableFuture<?>> stillWanted,
         CompletableFuture<List<Member>> done) {
+      this.stillWanted = stillWanted;
       this.unnoted = unnoted;
       this.unlessNoted = unlessNoted;
       this.id = id;
@@ -115,6 +127,7 @@ final class MemberChanges {
       List<Member> voters,
       @Nullable String leaving,
       @Nullable Member joining,
+      Supplier<CompletableFuture<?>> stillWanted,
       CompletableFuture<List<Member>> done) {
     Member old =
         voters.stream().filter(voter -> voter.name().equals(leaving)).findAny().orElse(null);
@@ -146,7 +159,7 @@ final class MemberChanges {
             old != null && addsFirst(voters, old, joining) ? 0 : steps.size(),
             new Step(joining, true));
       }
-      order = new Order(id, steps, note, mistake, done);
+      order = new Order(id, steps, note, mistake, stillWanted, done);
       advance(voters);
     }
   }
@@ -357,6 +370,32 @@ final class MemberChanges {
       now.steps.removeFirst();
       now.ticks = 0;
     }
+    // An order never stops halfway.
+    if (now.steps.size() < now.all.size()) {
+      step(now, voters);
+    } else if (!now.unwanted) {
+      CompletableFuture<?> wanted = now.stillWanted.get();
+      var _ =
+          wanted.whenCompleteAsync(
+              (_, why) -> begin(now, voters, why), wanted.isDone() ? Runnable::run : loop);
+    }
+  }
+
+  private void begin(Order judged, List<Member> voters, @Nullable Throwable unwanted) {
+    if (!judged.equals(order) || judged.steps.size() < judged.all.size()) {
+      return;
+    }
+    if (unwanted == null) {
+      step(judged, voters);
+    } else if (judged.asked) {
+      judged.unwanted = true;
+      judged.ticks = PATIENCE_TICKS - LAST_TICKS;
+    } else {
+      fail(unwanted);
+    }
+  }
+
+  private void step(Order now, List<Member> voters) {
     Member awaited = awaited(now);
     if (now.unnoted != null && (awaited == null || now.unlessNoted != null)) {
       toLeader.accept(new PeerMessage.AskNoted(now.id, now.unnoted, now.unlessNoted == null));
@@ -364,6 +403,7 @@ final class MemberChanges {
       // This node's list may be old, so only the leader's word ends an order.
       toLeader.accept(new PeerMessage.AskVoters(now.id));
     } else if (awaited == null) {
+      now.asked = true;
       toLeader.accept(
           new PeerMessage.Change(
               now.id, voters, now.steps.getFirst().member(), now.steps.getFirst().add()));
@@ -385,7 +425,7 @@ final class MemberChanges {
     return member.equals(self) || peers.running().containsKey(member);
   }
 
-  private void fail(Refusal why) {
+  private void fail(Throwable why) {
     requireNonNull(order).done.completeExceptionally(why);
     order = null;
   }

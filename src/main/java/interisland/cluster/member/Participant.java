@@ -373,11 +373,19 @@ final class Participant
   }
 
   void changeMembers(
-      @Nullable String leaving, @Nullable Member joining, CompletableFuture<List<Member>> done) {
+      @Nullable String leaving,
+      @Nullable Member joining,
+      Supplier<CompletableFuture<?>> stillWanted,
+      CompletableFuture<List<Member>> done) {
     // A replacement depends on the format, which a node learns from its state.
     boolean tooEarly = leaving != null && joining != null && applier.applied() == 0;
     changes.begin(
-        random.nextLong(), tooEarly ? List.of() : standing.voters(raft()), leaving, joining, done);
+        random.nextLong(),
+        tooEarly ? List.of() : standing.voters(raft()),
+        leaving,
+        joining,
+        stillWanted,
+        done);
   }
 
   /** See {@link Refills#pin}. */

@@ -1,7 +1,6 @@
 package interisland.dns.access;
 
 import java.net.InetAddress;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -38,20 +37,12 @@ public interface SignedRequests {
     }
 
     /**
-     * When the client's connection last brought something after a silence in which nothing of its
-     * was under way here, in the nanoseconds of a loop.
+     * If the client's connection has just ended a silence, how long ago that began. A request may
+     * have lain in the network since then.
      */
-    default OptionalLong silenceEndedAt() {
-      return OptionalLong.empty();
+    default long silenceMs() {
+      return 0;
     }
-
-    /** When the client's connection was accepted, in the nanoseconds of a loop. */
-    default OptionalLong openedAt() {
-      return OptionalLong.empty();
-    }
-
-    /** Closes the client's connection once the requests that have been read are answered. */
-    default void takeNoMore() {}
 
     /** Hears that the client has proved that it holds a key. */
     default void keyShown() {}

@@ -55,14 +55,14 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
       }
       case OrderCommand.First first -> {
         lastChanges.requireInTime(first.lease(), first.zones());
-        lastChanges.ordered(first.lease());
+        lastChanges.ordered(first.lease(), first.zones());
         yield state.applyEnclosed(first.command());
       }
       case OrderCommand.Begun(OrderCommand.Given given, Lease lease) -> {
         long number = count() + 1;
         state.store().put(COUNT, Cbor.encode(number));
         put(new Entry(number, state.time(), given, null));
-        lastChanges.ordered(lease);
+        lastChanges.ordered(lease, List.of());
         if (number > KEPT) {
           state.store().delete(key(number - KEPT));
         }

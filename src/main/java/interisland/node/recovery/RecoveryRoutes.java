@@ -98,15 +98,13 @@ public final class RecoveryRoutes implements RouteGroup {
       // A node that has been removed hears nothing more, so it could not report the outcome.
       throw new Refusal(Refusal.Reason.CONFLICT, "give the order to a node that stays");
     }
-    CompletableFuture<List<Member>> done;
     if (joining != null) {
       new PeerReach(gateway.identity().self().name(), peer).require(List.of(joining));
-      done = leaving == null ? cluster.add(joining) : cluster.replace(leaving, joining);
-    } else if (leaving != null) {
-      done = cluster.remove(leaving);
-    } else {
+    } else if (leaving == null) {
       throw new Refusal(Refusal.Reason.INVALID, "give 'add', 'remove' or both");
     }
+    CompletableFuture<List<Member>> done =
+        cluster.changeMembers(leaving, joining, call.stillWanted());
     call.json(200, Map.of("members", Call.await(done, PATIENCE)));
   }
 

@@ -12,7 +12,6 @@ import interisland.dns.access.Right;
 import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
 import interisland.origin.update.Editor;
-import interisland.origin.update.LastChanges;
 import interisland.origin.update.Updater;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,6 +53,9 @@ public final class KeyedExchange implements SignedRequests {
 
   private static final long OVERHEAD_BYTES = 2048;
 
+  /** A clock that is further ahead than this is taken to be wrong. */
+  private static final long FAST_MS = 1000;
+
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
     CompletableFuture<Integer> update(
@@ -72,8 +74,8 @@ public final class KeyedExchange implements SignedRequests {
   private final RandomGenerator random;
   private final AtomicLong busyBytes = new AtomicLong();
 
-  /** The loop owns it. */
-  private final Map<Replies, UpdateConnection> connections = new WeakHashMap<>();
+  /** A random number for each connection that has brought an update. The loop owns it. */
+  private final Map<Replies, Long> connections = new WeakHashMap<>();
 
   /**
    * Makes the exchange.
@@ -230,34 +232,33 @@ public final class KeyedExchange implements SignedRequests {
     Grant grant = request.grantFor(Right.UPDATE);
     Replies replies = request.replies();
     TSIGRecord signature = request.message().getTSIG();
-    UpdateConnection connection =
+    long connection =
         replies.streams()
-            ? connections.computeIfAbsent(replies, _ -> new UpdateConnection(random.nextLong()))
-            : null;
-    long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
-    boolean heldUp =
-        connection != null && connection.wasHeldUp(lagMs, replies.silenceEndedAt(), loop.nanos());
-    Editor editor = Editor.of(grant, replies.client());
-    Updater.Arrival arrival =
-        connection == null
-            ? new Updater.Arrival(
-                replies.client(), Updater.NO_CONNECTION, Math.max(0, lagMs), editor)
-            : new Updater.Arrival(
-                replies.client(),
-                connection.number,
-                connection.greatestAgeMs(lagMs, replies.openedAt(), loop.nanos()),
-                editor);
+            ? connections.computeIfAbsent(replies, _ -> random.nextLong())
+            : Updater.NO_CONNECTION;
+    var arrival =
+        new Updater.Arrival(
+            replies.client(),
+            connection,
+            ageMs(signature, replies),
+            Editor.of(grant, replies.client()));
     return updater
         .update(
             request.message(),
             arrival,
-            () -> !heldUp && isInTime(signature),
+            () -> isInTime(signature),
             () -> requireStillAllowed(request, grant))
         .handleAsync(
             (rcode, failure) ->
                 failure == null ? request.reply(rcode) : updateFailed(request, failure),
             loop)
         .thenCompose(sent -> sent);
+  }
+
+  /** A time of signing that has yet to come tells nothing, so the connection has to. */
+  private long ageMs(TSIGRecord signature, Replies replies) {
+    long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
+    return lagMs < -FAST_MS ? replies.silenceMs() : Math.max(0, lagMs);
   }
 
   private static void requireStillAllowed(KeyedRequest request, Grant judgedBy) {
@@ -278,15 +279,9 @@ public final class KeyedExchange implements SignedRequests {
    * nothing changed.
    */
   private static CompletableFuture<?> updateFailed(KeyedRequest request, Throwable failure) {
-    if (Failures.cause(failure) instanceof Refusal refusal) {
-      if (refusal.reason() == Refusal.Reason.UNAVAILABLE) {
-        return request.reply(
-            Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage());
-      }
-      if (LastChanges.wasOvertaken(refusal)) {
-        // Only a new connection can show that the client is still there.
-        request.replies().takeNoMore();
-      }
+    if (Failures.cause(failure) instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+      return request.reply(Rcode.SERVFAIL, ExtendedErrorCodeOption.NOT_READY, refusal.getMessage());
     }
     return request.fail(failure);
   }

@@ -18,6 +18,9 @@ import java.util.Map;
  * a change that another has overtaken since its {@link Lease} ended. A change counts even if it
  * altered nothing, as its client then relies on that.
  *
+ * <p>An order, and an update with a stamp, are judged by orders and by whole zones. Any other
+ * update is judged by its names, whoever changed them and by whatever path.
+ *
  * <p>The rows are kept in two generations of ten minutes or more. The state loop owns this.
  */
 public final class LastChanges {
@@ -32,31 +35,13 @@ public final class LastChanges {
   private static final int ZONE = 1;
   private static final int NAME = 2;
   private static final int ALL_NAMES = 3;
+  private static final int BULK = 4;
 
   /** Twice the usual fudge of a signature, in the clocks' tolerances of 30 s. */
   private static final int GENERATION_TOLERANCES = 20;
 
-  /** A change's place in the log, in elapsed time and in mission time. */
-  private record Mark(long position, long elapsed, long time) {
-    static final Mark NONE = new Mark(0, Long.MIN_VALUE, Long.MIN_VALUE);
-
-    static Mark read(ByteReader in) {
-      return new Mark(in.varint(), in.u64(), in.u64());
-    }
-
-    ByteWriter write(ByteWriter out) {
-      return out.varint(position).u64(elapsed).u64(time);
-    }
-
-    /** A mark that is past every lease that this one or the earlier one is. */
-    Mark after(Mark earlier) {
-      return new Mark(position, Math.max(elapsed, earlier.elapsed), Math.max(time, earlier.time));
-    }
-
-    boolean isPast(Lease lease) {
-      return position > lease.position() && (elapsed > lease.elapsed() || time > lease.time());
-    }
-  }
+  /** A large update has up to this many of its zones noted. */
+  private static final int FEW_ZONES = 16;
 
   /** The last change of something, its sender, and the last change by any other. */
   private record Last(long sender, Mark own, Mark others) {
@@ -69,7 +54,7 @@ public final class LastChanges {
 
   private record Subject(int kind, Name name) {
     static final Subject ORDERS = new Subject(ORDER, Name.ROOT);
-    static final Subject EVERYTHING = new Subject(ALL_NAMES, Name.ROOT);
+    static final Subject BULKS = new Subject(BULK, Name.ROOT);
   }
 
   /**
@@ -87,6 +72,7 @@ public final class LastChanges {
   private final Map<Subject, Last> unwritten = new HashMap<>();
 
   private volatile Head head = Head.NONE;
+  private boolean headUnwritten;
 
   LastChanges(StateContext replica) {
     this.replica = replica;
@@ -111,21 +97,43 @@ public final class LastChanges {
     if (left >= 0) {
       // Counted from the latest change, in case another gateway's clock is ahead of this one's.
       Mark from = now.after(current().latest);
-      end = new Mark(0, from.elapsed + left, from.time + left);
+      long position = heard.position() == 0 ? replica.peekPosition() : heard.position();
+      end = new Mark(position, from.elapsed() + left, from.time() + left);
+    } else if (heard.isStamp()) {
+      end = new Mark(heard.position(), Long.MIN_VALUE, Long.MIN_VALUE);
     } else {
-      // Only a signature gives no position, and its time is rounded down to a second.
-      long second = clock.during(1000);
-      end =
-          heard.position() == 0
-              ? new Mark(0, heard.elapsed() + second, heard.time() + second)
-              : Mark.NONE;
+      end = new Mark(0, heard.elapsed(), heard.time());
     }
     return new Lease(
-        sender.id(), sender.host(), now.elapsed, heard.position(), end.elapsed, end.time);
+        sender.id(),
+        sender.host(),
+        now.elapsed(),
+        end.position(),
+        end.elapsed(),
+        end.time(),
+        heard.isStamp());
+  }
+
+  /** Whether the log shows that a lease has ended. */
+  boolean hasEnded(Lease lease) {
+    return new Mark(Long.MAX_VALUE, replica.elapsed(), replica.time())
+        .after(current().latest)
+        .isPast(lease);
+  }
+
+  /**
+   * A client without a stamp may give up at any moment. So once its lease has ended, all counts
+   * that the log took after it was proposed.
+   */
+  private Lease judged(Lease lease) {
+    return !lease.stamped() && lease.position() != 0 && hasEnded(lease)
+        ? lease.withoutGrace()
+        : lease;
   }
 
   /** Whether another has given an order, or updated one of these zones, past a call's lease. */
-  public boolean isOvertaken(Lease lease, Collection<Name> zones) {
+  public boolean isOvertaken(Lease given, Collection<Name> zones) {
+    Lease lease = judged(given);
     Head now = current();
     return now.latest.isPast(lease)
         && (now.forgotten.isPast(lease)
@@ -141,78 +149,92 @@ public final class LastChanges {
   }
 
   /**
-   * Whether another has changed one of a signed update's names past its lease. The signed updates
-   * of its own host are left to {@link SigningOrder}.
-   *
-   * @param anyHost whether other hosts' changes count too
+   * Refuses an update of these names that is overtaken. A host's signed updates are one sender's,
+   * and {@link SigningOrder} keeps them in turn.
    */
-  boolean isOvertaken(Lease lease, Name zone, Collection<Name> names, boolean anyHost) {
+  void requireInTime(Lease lease, Collection<Name> zones, Collection<Name> names) {
+    if (lease.stamped() ? isOvertaken(lease, zones) : hasChanged(judged(lease), zones, names)) {
+      throw overtaken();
+    }
+  }
+
+  private boolean hasChanged(Lease lease, Collection<Name> zones, Collection<Name> names) {
     Head now = current();
-    if (!now.latest.isPast(lease)) {
+    if (!now.latest.isPast(lease) || names.isEmpty()) {
       return false;
     }
-    List<Subject> subjects =
-        new ArrayList<>(List.of(new Subject(ALL_NAMES, zone), Subject.EVERYTHING));
+    List<Subject> subjects = new ArrayList<>();
+    zones.forEach(zone -> subjects.add(new Subject(ALL_NAMES, zone)));
     names.forEach(name -> subjects.add(new Subject(NAME, name)));
-    boolean[] found = {anyHost && now.forgotten.isPast(lease)};
-    for (long generation = now.generation - 1; generation <= now.generation; generation++) {
-      for (Subject subject : subjects) {
-        ByteWriter prefix = key(generation, subject);
-        replica
-            .store()
-            .scanPrefix(
-                (anyHost ? prefix : prefix.u64(lease.host())).toBytes(),
-                (key, row) -> {
-                  ByteReader writer = new ByteReader(key);
-                  writer.skip(key.length - Long.BYTES - 1);
-                  boolean own = writer.u64() == lease.host() && writer.u8() == 1;
-                  found[0] |= !own && Mark.read(new ByteReader(row)).isPast(lease);
-                  return !found[0];
-                });
-      }
-    }
+    return now.forgotten.isPast(lease)
+        || hasChanged(now.generation, lease, subjects, names)
+        || (now.older.isPast(lease) && hasChanged(now.generation - 1, lease, subjects, names));
+  }
+
+  private boolean hasChanged(
+      long generation, Lease lease, List<Subject> subjects, Collection<Name> names) {
+    return subjects.stream().anyMatch(subject -> hasChanged(key(generation, subject), lease))
+        || bulks(generation).overtake(lease, names);
+  }
+
+  /** A subject has a row for each host's signed updates, and one for its other changes. */
+  private boolean hasChanged(ByteWriter subject, Lease lease) {
+    boolean[] found = {false};
+    replica
+        .store()
+        .scanPrefix(
+            subject.toBytes(),
+            (key, row) -> {
+              ByteReader writer = new ByteReader(key);
+              writer.skip(key.length - Long.BYTES - 1);
+              long host = writer.u64();
+              ByteReader in = new ByteReader(row);
+              Mark mark = Mark.read(in);
+              long sender = writer.u8() == 1 ? host : in.remaining() > 0 ? in.u64() : 0;
+              found[0] = sender != lease.sender() && mark.isPast(lease);
+              return !found[0];
+            });
     return found[0];
   }
 
-  public void ordered(Lease lease) {
+  /** Notes an order, which may change any name of the zones that it names. */
+  public void ordered(Lease lease, Collection<Name> zones) {
     note(Subject.ORDERS, lease);
+    zones.forEach(zone -> put(new Subject(ALL_NAMES, zone), lease, false));
   }
 
-  /** Notes an update of these names. */
-  void updated(Lease lease, Name zone, Collection<Name> names, boolean signed) {
-    note(new Subject(ZONE, zone), lease);
-    names.forEach(name -> put(key(new Subject(NAME, name), lease, signed), markOf(lease)));
+  /** Notes a small update. */
+  void updated(Lease lease, Collection<Name> zones, Collection<Name> names, boolean signed) {
+    zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
+    names.forEach(name -> put(new Subject(NAME, name), lease, signed));
   }
 
   /**
-   * Notes a large update as one of all names, since a row for each would slow it.
+   * Notes a large update, or with no zones a piece of one. One of many zones counts as an order.
    *
-   * @param age how long ago it reached its gateway. It is dated then, since updates that came later
-   *     have waited for it, and it cannot be what their clients did next.
+   * @param age how long ago it reached its gateway. Its names are dated then, since updates that
+   *     came later have waited for it, and it cannot be what their clients did next.
    */
-  void updatedAll(Lease lease, Name zone, long age) {
-    Mark now = markOf(lease);
-    Mark given = new Mark(now.position, now.elapsed - age, now.time - age);
-    note(new Subject(ZONE, zone), lease);
-    putAll(new Subject(ALL_NAMES, zone), lease, given);
+  void updatedInBulk(Lease lease, Collection<Name> zones, Collection<Name> names, long age) {
+    Mark now = advance(lease);
+    if (zones.size() > FEW_ZONES) {
+      note(Subject.ORDERS, lease);
+    } else {
+      zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
+    }
+    Mark given = new Mark(now.position(), now.elapsed() - age, now.time() - age);
+    bulks(head.generation).add(lease.sender(), given, head.latest, names);
   }
 
-  /** Notes an update of many zones as one of all, for the same reason. */
-  void updatedEverywhere(Lease lease) {
-    ordered(lease);
-    putAll(Subject.EVERYTHING, lease, markOf(lease));
-  }
-
-  private void putAll(Subject subject, Lease lease, Mark mark) {
-    byte[] key = key(subject, lease, false);
-    byte[] before = replica.store().get(key);
-    put(key, before == null ? mark : mark.after(Mark.read(new ByteReader(before))));
+  private BulkChanges bulks(long generation) {
+    return new BulkChanges(replica.store(), key(generation, Subject.BULKS).toBytes());
   }
 
   void finishEntry() {
-    if (unwritten.isEmpty()) {
+    if (!headUnwritten) {
       return;
     }
+    headUnwritten = false;
     Head now = head;
     unwritten.forEach(
         (subject, last) ->
@@ -230,6 +252,7 @@ public final class LastChanges {
   }
 
   void reload() {
+    headUnwritten = false;
     unwritten.clear();
     byte[] row = replica.store().get(HEAD);
     ByteReader in = row == null ? null : new ByteReader(row);
@@ -246,10 +269,18 @@ public final class LastChanges {
   }
 
   private void note(Subject subject, Lease lease) {
+    Mark mark = advance(lease);
+    Last before = last(head.generation, subject);
+    unwritten.put(
+        subject, new Last(lease.sender(), mark.after(before.own), before.notBy(lease.sender())));
+  }
+
+  /** Makes this change the latest, in a new generation if one is due, and gives its mark. */
+  private Mark advance(Lease lease) {
     long elapsed = replica.elapsed();
     long tolerance = replica.toleranceMs();
     Head now = head;
-    if (now.epoch != replica.epoch() || now.latest.elapsed > elapsed + 2 * tolerance) {
+    if (now.epoch != replica.epoch() || now.latest.elapsed() > elapsed + 2 * tolerance) {
       finishEntry();
       replica.store().deletePrefix(Keyspace.UPDATE.key(ROWS).toBytes());
       now = new Head(replica.epoch(), 1, elapsed, Mark.NONE, Mark.NONE, Mark.NONE);
@@ -262,9 +293,8 @@ public final class LastChanges {
     head =
         new Head(
             now.epoch, now.generation, now.began, mark.after(now.latest), now.older, now.forgotten);
-    Last before = last(now.generation, subject);
-    unwritten.put(
-        subject, new Last(lease.sender(), mark.after(before.own), before.notBy(lease.sender())));
+    headUnwritten = true;
+    return mark;
   }
 
   private Mark markOf(Lease lease) {
@@ -273,12 +303,13 @@ public final class LastChanges {
     return new Mark(replica.position(), elapsed, replica.time());
   }
 
-  private void put(byte[] key, Mark mark) {
-    replica.store().put(key, mark.write(new ByteWriter()).toBytes());
-  }
-
-  private byte[] key(Subject subject, Lease lease, boolean signed) {
-    return key(head.generation, subject).u64(lease.host()).u8(signed ? 1 : 0).toBytes();
+  private void put(Subject subject, Lease lease, boolean signed) {
+    ByteWriter row = markOf(lease).write(new ByteWriter());
+    replica
+        .store()
+        .put(
+            key(head.generation, subject).u64(lease.host()).u8(signed ? 1 : 0).toBytes(),
+            (signed ? row : row.u64(lease.sender())).toBytes());
   }
 
   private boolean isPast(Subject subject, Lease lease) {

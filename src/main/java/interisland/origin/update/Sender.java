@@ -29,7 +29,7 @@ public record Sender(long id, long host, Supplier<Heard> heard, Editor editor) {
    * When a client was last known to wait. Both kinds of time are kept, since the elapsed time of a
    * gateway that has just started lags, and its mission time may be set back.
    *
-   * @param position the log's position then, or 0 if that is not known
+   * @param position the log's position then, which only a stamp gives, or else 0
    * @param patience for how much mission time it is taken to go on waiting
    */
   public record Heard(long position, long elapsed, long time, long patience) {
@@ -40,6 +40,10 @@ public record Sender(long id, long host, Supplier<Heard> heard, Editor editor) {
       long age = clock.during(ageMs);
       return new Heard(
           position, clock.elapsed() - age, clock.now() - age, clock.during(patienceMs));
+    }
+
+    boolean isStamp() {
+      return position != 0 && position != Long.MAX_VALUE;
     }
 
     /** For how much longer the client is taken to wait. It is negative once that has ended. */

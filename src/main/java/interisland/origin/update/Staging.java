@@ -129,20 +129,24 @@ final class Staging {
       }
       Transaction transaction = Transaction.fromPart(part.bytes(), draft);
       Change change = transaction.over(draft);
+      List<Name> names = transaction.names();
+      if (part.last() || !part.lease().stamped()) {
+        lastChanges.requireInTime(part.lease(), List.of(old.zone()), names);
+      }
       if (part.last()) {
-        lastChanges.requireInTime(part.lease(), List.of(old.zone()));
         if (part.editor() != null) {
           draft.setAuthor(Editor.read(new ByteReader(part.editor())).at(replica.time()));
         }
         opener.apply(draft).take(transaction, change, () -> doubts.settle(draft, change));
         ledger.commit(draft);
-        lastChanges.updatedAll(part.lease(), old.zone(), part.age());
+        lastChanges.updatedInBulk(part.lease(), List.of(old.zone()), names, part.age());
         save(null);
         return new Applied(1, Map.of(old.zone(), Serials.of(draft.soa())), null);
       }
       opener.apply(draft).admitPiece(change);
       change.applyAsPiece(doubts);
       ledger.stage(draft);
+      lastChanges.updatedInBulk(part.lease(), List.of(), names, part.age());
       save(old.after(part.index() + 1, draft));
       return part.index() + 1;
     } catch (Refusal refusal) {

@@ -10,9 +10,9 @@ import interisland.zone.file.Base;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.PackedPart;
 import interisland.zone.journal.Pieces;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -65,8 +65,17 @@ public record Transaction(
     return new Transaction(zone, someDeletes, someAdds, base, fileBase);
   }
 
+  /** The names that it edits. One may come several times. */
   List<Name> names() {
-    return Stream.concat(deletes.stream(), adds.stream()).map(Rr::owner).distinct().toList();
+    List<Name> names = new ArrayList<>();
+    for (List<Rr> records : List.of(deletes, adds)) {
+      for (Rr record : records) {
+        if (names.isEmpty() || !names.getLast().equals(record.owner())) {
+          names.add(record.owner());
+        }
+      }
+    }
+    return names;
   }
 
   boolean isLoad() {

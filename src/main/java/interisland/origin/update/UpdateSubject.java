@@ -29,11 +29,8 @@ import java.util.function.Supplier;
 
 /** Applies clients' updates through the ledger. The state loop owns it. */
 public final class UpdateSubject implements StateModule<UpdateCommand> {
-  /** A request of up to this size has each of its names noted in {@link LastChanges}. */
+  /** A request of up to this size has a row for each of its names in {@link LastChanges}. */
   private static final int FEW_BYTES = 4096;
-
-  /** A larger one has up to this many of its zones noted. */
-  private static final int FEW_ZONES = 16;
 
   private final StateContext replica;
   private final Ledger ledger;
@@ -163,52 +160,64 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   private Applied transactions(ByteReader in, Lease lease, Function<Name, OpenZone> zones) {
     Map<Name, Integer> serials = new LinkedHashMap<>();
     boolean few = in.remaining() <= FEW_BYTES;
+    List<Transaction> all = new ArrayList<>();
     int count = 0;
+    Refusal stop = null;
     try {
-      for (; in.remaining() > 0; count++) {
-        Transaction transaction = Transaction.read(in);
+      while (in.remaining() > 0) {
+        all.add(Transaction.read(in));
+      }
+      List<Name> apexes = all.stream().map(Transaction::zone).distinct().toList();
+      lastChanges.requireInTime(lease, apexes, names(all));
+      for (Transaction transaction : all) {
         OpenZone zone = zones.apply(transaction.zone());
-        boolean first = !serials.containsKey(transaction.zone());
-        if (first) {
-          lastChanges.requireInTime(lease, List.of(transaction.zone()));
-        }
         Change change = transaction.over(zone.draft);
         zone.take(transaction, change, change::apply);
-        if (few) {
-          lastChanges.updated(lease, transaction.zone(), transaction.names(), false);
-        } else if (first && serials.size() < FEW_ZONES) {
-          lastChanges.updatedAll(lease, transaction.zone(), 0);
-        } else if (first && serials.size() == FEW_ZONES) {
-          lastChanges.updatedEverywhere(lease);
-        }
         serials.put(transaction.zone(), Serials.of(zone.draft.soa()));
+        count++;
       }
-      return new Applied(count, serials, null);
     } catch (Refusal refusal) {
-      return new Applied(count, serials, refusal);
+      stop = refusal;
     }
+    List<Name> changed = names(all.subList(0, count));
+    if (few) {
+      lastChanges.updated(lease, serials.keySet(), changed, false);
+    } else if (count > 0) {
+      lastChanges.updatedInBulk(lease, serials.keySet(), changed, 0);
+    }
+    return new Applied(count, serials, stop);
+  }
+
+  private static List<Name> names(List<Transaction> transactions) {
+    List<Name> names = new ArrayList<>();
+    transactions.forEach(transaction -> names.addAll(transaction.names()));
+    return names;
   }
 
   private Object signed(ByteReader in, Lease lease, Function<Name, OpenZone> zones) {
     Receipts.Stub stub = Receipts.Stub.read(in);
     SigningOrder.Signing signing = SigningOrder.Signing.read(in);
     DynamicUpdate update = DynamicUpdate.read(in);
+    List<Name> zone = List.of(update.zone());
     List<Name> names =
         update.updates().stream().map(item -> item.record().owner()).distinct().toList();
     Supplier<Object> unlessOvertaken =
         () -> {
-          if (lastChanges.isOvertaken(lease, update.zone(), names, signing.overTcp())) {
-            return LastChanges.overtaken();
+          try {
+            lastChanges.requireInTime(lease, zone, names);
+          } catch (Refusal overtaken) {
+            return overtaken;
           }
           Object result = dynamic(update, zones);
           if (!(result instanceof Refusal)) {
-            lastChanges.updated(lease, update.zone(), names, true);
+            lastChanges.updated(lease, zone, names, true);
           }
           return result;
         };
+    boolean late = lastChanges.hasEnded(lease);
     return receipts.once(
         stub,
-        () -> signingOrder.inTurn(signing, names, stub.keepMs(), unlessOvertaken),
+        () -> signingOrder.inTurn(signing, late, names, stub.keepMs(), unlessOvertaken),
         rcode -> bearsOut(update, rcode, zones));
   }
 

@@ -55,14 +55,17 @@ public final class Updater {
 
   private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
 
-  /** For how long a client is taken to wait for a signed update. One second is rounding. */
+  /** For how long a client is taken to wait for a signed update. */
   private static final long SIGNED_PATIENCE_MS = 2000;
+
+  /** By how much a time of signing may be rounded down. */
+  private static final long ROUNDING_MS = 1000;
 
   /**
    * How an RFC 2136 request came.
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
-   * @param ageMs how long ago it may have been sent
+   * @param ageMs how long ago the second began in which it was signed
    */
   public record Arrival(InetAddress client, long connection, long ageMs, Editor editor) {}
 
@@ -220,7 +223,10 @@ public final class Updater {
       Message message, Arrival arrival, BooleanSupplier inTime, Runnable right) {
     long connection = arrival.connection();
     long host = Sender.hostOf(arrival.client());
-    var heard = Sender.Heard.ago(0, replica.clock(), arrival.ageMs(), SIGNED_PATIENCE_MS);
+    long rounding = Math.min(arrival.ageMs(), ROUNDING_MS);
+    var heard =
+        Sender.Heard.ago(
+            0, replica.clock(), arrival.ageMs() - rounding, SIGNED_PATIENCE_MS - rounding);
     Supplier<Lease> permit = permit(right, new Sender(host, host, () -> heard));
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
@@ -246,8 +252,7 @@ public final class Updater {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.
       (inTime.getAsBoolean() ? stub : stub.overdue()).write(out.u8(Requests.SIGNED));
-      SigningOrder.Signing.of(message.getTSIG(), arrival.client(), connection != NO_CONNECTION)
-          .write(out);
+      SigningOrder.Signing.of(message.getTSIG(), arrival, replica.clock()).write(out);
     } else {
       out.u8(Requests.DYNAMIC);
     }

@@ -12,13 +12,13 @@
 /// comes late could undo a later change, and its client may have given up. So these requests get
 /// SERVFAIL, and are not applied. Sign the update anew if you still want it.
 ///
-/// - Was overtaken: Its address has signed an update of one of its names at least 2 s later. Or it
-///   is over 2 s old, and one of its names has been changed since: by anyone if it came by TCP, and
-///   by HTTP from its own address if by UDP. An HTTP request of over 4 KiB counts as a change of
-///   every name. By UDP, a slow clock makes an update look old. A TCP connection is then closed.
-/// - Lay in a TCP connection: It was signed over 2 s before the end of a silence of 2 s or more.
-///   The connection's earlier updates show how far off the client's clock is; without any, it is
-///   taken to be right.
+/// - Was overtaken: It is over 2 s old, and one of its names has been changed since it was signed,
+///   by any other host or by HTTP. An order that names a zone changes all of its names. A slow
+///   clock makes an update look old. One from a clock that is plainly fast is dated by its arrival,
+///   or by the start of the silence that it ends on a TCP connection.
+/// - Is out of turn: Its address has signed an update of one of its names at least 2 s later. Or
+///   that was signed no earlier, and this one is late and took 2 s longer to come, by another
+///   connection or by UDP.
 /// - Lay at a gateway that stood still for 1.5 s or more: It is read within 10 s of that, and was
 ///   not signed within a second of the gateway's clock.
 /// - Waited too long for the log: It is not there 2 minutes after a gateway read it.

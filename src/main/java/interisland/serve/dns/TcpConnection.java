@@ -18,7 +18,6 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +53,9 @@ final class TcpConnection implements SignedRequests.Replies {
   /** The bytes begin with the message's length. */
   private record Outgoing(byte[] bytes, CompletableFuture<Boolean> sent) {}
 
+  /** A time in which the client sent nothing, and nothing of its was under way. */
+  private record Silence(long began, long ended) {}
+
   private final SocketChannel channel;
   private final InetAddress client;
   private final TcpWorker worker;
@@ -65,9 +67,7 @@ final class TcpConnection implements SignedRequests.Replies {
   private final AtomicBoolean due = new AtomicBoolean();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private volatile long progressAt = System.nanoTime();
-  private final long openedAt = progressAt;
-  private volatile boolean takesNoMore;
-  private volatile OptionalLong silenceEndedAt = OptionalLong.empty();
+  private volatile @Nullable Silence silence;
 
   // The connection's lock guards these, so that any thread can empty them as it closes.
   private final Queue<Outgoing> outgoing = new ArrayDeque<>();
@@ -128,25 +128,18 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private void heard(long now) {
-    if (underWay.get() == 0 && Math.min(now - heardAt, now - progressAt) >= SILENCE_NANOS) {
-      silenceEndedAt = OptionalLong.of(now);
+    long quiet = Math.min(now - heardAt, now - progressAt);
+    if (underWay.get() == 0 && quiet >= SILENCE_NANOS) {
+      silence = new Silence(now - quiet, now);
     }
     heardAt = now;
   }
 
   @Override
-  public OptionalLong silenceEndedAt() {
-    return silenceEndedAt;
-  }
-
-  @Override
-  public OptionalLong openedAt() {
-    return OptionalLong.of(openedAt);
-  }
-
-  @Override
-  public void takeNoMore() {
-    takesNoMore = true;
+  public long silenceMs() {
+    Silence last = silence;
+    long now = System.nanoTime();
+    return last == null || now - last.ended > SILENCE_NANOS ? 0 : (now - last.began) / 1_000_000;
   }
 
   private void read() throws IOException {
@@ -164,7 +157,7 @@ final class TcpConnection implements SignedRequests.Replies {
   }
 
   private boolean wantsInput() {
-    return !endOfRequests && !takesNoMore && !requests.hasNext();
+    return !endOfRequests && !requests.hasNext();
   }
 
   /** From the worker: does all that has become possible. */
@@ -179,10 +172,7 @@ final class TcpConnection implements SignedRequests.Replies {
       }
       chargeBuffers();
       // A client that has only closed its own side still gets its replies.
-      if ((endOfRequests || takesNoMore)
-          && underWay.get() == 0
-          && !requests.hasNext()
-          && !socketFull) {
+      if (endOfRequests && underWay.get() == 0 && !requests.hasNext() && !socketFull) {
         stream.close();
         closeChannel();
       }

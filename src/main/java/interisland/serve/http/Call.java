@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
@@ -56,6 +58,7 @@ public final class Call implements AutoCloseable {
   private final Budget.Share share;
   private final Presence presence;
   private @Nullable QueryParameters parameters;
+  private Stamps.@Nullable Watch watch;
   private Optional<Refusal> refused = Optional.empty();
 
   Call(Request request, Response response, Access access, Budget budget, Traffic traffic) {
@@ -203,6 +206,31 @@ public final class Call implements AutoCloseable {
         throw clientLeft();
       }
     };
+  }
+
+  void watchedBy(Stamps.Watch delays) {
+    watch = delays;
+  }
+
+  /**
+   * As {@link #permit}, for an order that the log does not judge. The future also fails if the
+   * order has been overtaken.
+   */
+  public Supplier<CompletableFuture<?>> stillWanted() {
+    Runnable permit = permit();
+    Stamps.Watch delays = Objects.requireNonNull(watch);
+    return () -> {
+      try {
+        permit.run();
+        return delays.notOvertaken(List.of());
+      } catch (Refusal refusal) {
+        return CompletableFuture.failedFuture(refusal);
+      }
+    };
+  }
+
+  Stalls stalls() {
+    return body.stalls;
   }
 
   /**

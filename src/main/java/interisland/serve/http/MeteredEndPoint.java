@@ -9,6 +9,8 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.eclipse.jetty.http2.HTTP2Connection;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -45,6 +47,8 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
 
   private final SelectionKey key;
   private volatile boolean hadItsTurn;
+  private final AtomicReference<OptionalLong> opening =
+      new AtomicReference<>(OptionalLong.of(System.nanoTime()));
 
   // The lock guards these.
   private final Object lock = new Object();
@@ -79,6 +83,11 @@ final class MeteredEndPoint extends SocketChannelEndPoint {
   static MeteredEndPoint of(Request request) {
     EndPoint socket = request.getConnectionMetaData().getConnection().getEndPoint();
     return (MeteredEndPoint) (socket instanceof EndPoint.Wrapper tls ? tls.unwrap() : socket);
+  }
+
+  /** When the connection was accepted. Only its first call is told. */
+  OptionalLong takeOpening() {
+    return opening.getAndSet(OptionalLong.empty());
   }
 
   /**

@@ -39,6 +39,7 @@ final class RequestBody {
 
   private static final int CHUNK_BYTES = 16 << 10;
 
+  final Stalls stalls;
   private final Request request;
   private final Caller caller;
   private final Budget.Share share;
@@ -51,6 +52,7 @@ final class RequestBody {
     this.request = request;
     this.caller = caller;
     this.share = share;
+    stalls = new Stalls(request);
   }
 
   /** Has a reader that meets the body's end run this check first. */
@@ -122,7 +124,16 @@ final class RequestBody {
 
   private InputStream rawBody() {
     if (body == null) {
-      body = Content.Source.asInputStream(request);
+      body =
+          new FilterInputStream(Content.Source.asInputStream(request)) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+              long from = System.nanoTime();
+              int read = in.read(bytes, offset, length);
+              stalls.read(from, System.nanoTime(), Math.max(0, read));
+              return read;
+            }
+          };
     }
     return body;
   }

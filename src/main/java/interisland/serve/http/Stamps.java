@@ -9,6 +9,7 @@ import interisland.origin.update.Sender;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a change that was held up from undoing a later one. Its client asks for a stamp, sends that
  * with the change, and goes on trading it for a newer one while it waits. A stamp that comes back
  * shows that its client still waited when it was issued. Once the last is old, the change is made
- * only if nothing that it could undo was done since.
+ * only if nothing that it could undo was done since. A call without a stamp is dated by its {@link
+ * Stalls}.
  */
 public final class Stamps implements RouteGroup {
   public static final String PATH = "/v1/stamp";
@@ -75,7 +77,7 @@ public final class Stamps implements RouteGroup {
     Stamp last = stampOf(call);
     Watch watch = last == null ? null : watches.get(last.call);
     if (last != null && watch != null && last.epoch == replica.epoch()) {
-      watch.heard = last.heard;
+      watch.renewed = last.heard;
     }
     long number = last == null ? ThreadLocalRandom.current().nextLong(1L << 59) : last.call;
     String stamp =
@@ -103,24 +105,39 @@ public final class Stamps implements RouteGroup {
     return new Stamp(Long.parseLong(stamp.group(1)), Long.parseLong(stamp.group(5)), heard, timed);
   }
 
-  /** Begins to hear a call's renewals. One without a stamp is never held up. */
+  /** Begins to hear a call's renewals. */
   public Watch watch(Call call) {
-    return new Watch(stampOf(call), Sender.hostOf(call.client()));
+    Watch watch = new Watch(stampOf(call), call.stalls(), Sender.hostOf(call.client()));
+    call.watchedBy(watch);
+    return watch;
   }
 
   /** When one call's client was last known to wait. The handler's thread owns it. */
   public final class Watch implements AutoCloseable {
     private final @Nullable Stamp stamp;
+    private final Stalls stalls;
     private final Sender sender;
-    private volatile Sender.Heard heard;
+    private volatile Sender.@Nullable Heard renewed;
 
-    private Watch(@Nullable Stamp stamp, long host) {
+    private Watch(@Nullable Stamp stamp, Stalls stalls, long host) {
       this.stamp = stamp;
-      heard = stamp == null ? Sender.Heard.ALWAYS : stamp.heard;
-      sender = new Sender(ThreadLocalRandom.current().nextLong(), host, () -> heard);
+      this.stalls = stalls;
+      sender = new Sender(ThreadLocalRandom.current().nextLong(), host, this::heard);
       if (stamp != null) {
+        renewed = stamp.heard;
         watches.put(stamp.call, this);
       }
+    }
+
+    private Sender.Heard heard() {
+      Sender.Heard last = renewed;
+      return last != null
+          ? last
+          : Sender.Heard.ago(0, replica.clock(), stalls.ageMs(), LEAST_PATIENCE_MS - 1);
+    }
+
+    boolean hasStamp() {
+      return stamp != null;
     }
 
     /** The log judges each command by this once more, as a command may be held up too. */
@@ -133,16 +150,13 @@ public final class Stamps implements RouteGroup {
      * one of these zones meanwhile.
      */
     public void requireNotOvertaken(Collection<Name> zones) {
-      if (stamp == null) {
-        return;
-      }
-      if (stamp.epoch != replica.epoch()) {
+      if (stamp != null && stamp.epoch != replica.epoch()) {
         throw LastChanges.overtaken();
       }
-      if (stillWaits() || !isOvertaken(zones)) {
+      if (!Call.await(isOvertaken(zones))) {
         return;
       }
-      if (stamp.timed) {
+      if (stamp != null && stamp.timed) {
         for (long began = System.nanoTime();
             !stillWaits() && System.nanoTime() - began < RENEWAL_WAIT_NANOS; ) {
           LockSupport.parkNanos(LOOK_NANOS);
@@ -153,17 +167,30 @@ public final class Stamps implements RouteGroup {
       }
     }
 
-    private boolean stillWaits() {
-      return heard.left(replica.clock()) >= 0;
+    /** The same test, for any thread. It awaits no renewal. */
+    CompletableFuture<?> notOvertaken(Collection<Name> zones) {
+      return isOvertaken(zones)
+          .thenAccept(
+              overtaken -> {
+                if (overtaken) {
+                  throw LastChanges.overtaken();
+                }
+              });
     }
 
-    private boolean isOvertaken(Collection<Name> zones) {
+    private boolean stillWaits() {
+      return heard().left(replica.clock()) >= 0;
+    }
+
+    private CompletableFuture<Boolean> isOvertaken(Collection<Name> zones) {
+      if (stillWaits()) {
+        return CompletableFuture.completedFuture(false);
+      }
       Lease lease = changes.lease(sender);
-      return Call.await(
-          replica
-              .log()
-              .barrier()
-              .thenApplyAsync(_ -> changes.isOvertaken(lease, zones), replica.loop()));
+      return replica
+          .log()
+          .barrier()
+          .thenApplyAsync(_ -> changes.isOvertaken(lease, zones), replica.loop());
     }
 
     @Override

@@ -160,7 +160,9 @@ public final class UpdateRoutes implements RouteGroup {
         readPastPauses();
         Editor editor = Editor.of(call.grant(), call.client());
         call.requireClient();
-        delays.requireNotOvertaken(batch.stream().map(Transaction::zone).distinct().toList());
+        if (delays.hasStamp()) {
+          delays.requireNotOvertaken(batch.stream().map(Transaction::zone).distinct().toList());
+        }
         saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
         savingLines = batchLines;
         savingHeld = batchHeld;

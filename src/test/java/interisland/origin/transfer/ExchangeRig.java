@@ -29,7 +29,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -94,24 +93,11 @@ final class ExchangeRig {
     final List<byte[]> received = new ArrayList<>();
     boolean tcp = true;
     InetAddress address = InetAddress.getLoopbackAddress();
-    OptionalLong silenceEndedAt = OptionalLong.empty();
+    long silenceMs;
 
     @Override
-    public OptionalLong silenceEndedAt() {
-      return silenceEndedAt;
-    }
-
-    OptionalLong openedAt = OptionalLong.empty();
-    boolean closing;
-
-    @Override
-    public OptionalLong openedAt() {
-      return openedAt;
-    }
-
-    @Override
-    public void takeNoMore() {
-      closing = true;
+    public long silenceMs() {
+      return silenceMs;
     }
 
     @Override

@@ -29,7 +29,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +44,7 @@ import org.xbill.DNS.Update;
 
 class ResentUpdateTest {
   private static final InetAddress CLIENT = InetAddress.getLoopbackAddress();
+  private static final InetAddress OTHER = InetAddress.ofLiteral("127.0.0.2");
   private static final long RETRY_MS = 3000;
   private static final Name PRINTER = Name.of("printer.earth.");
 
@@ -242,52 +242,75 @@ class ResentUpdateTest {
   }
 
   @Test
-  void aHostWithASlowClockSharesAKeyAndAName() throws IOException {
+  void aHostWithASlowClockSharesANameOnceItsLagHasPassed() throws IOException {
     Client slow = udp();
-    slow.address = InetAddress.getByName("127.0.0.2");
+    slow.address = OTHER;
 
     assertThat(send(moveAt(0, 1), udp())).isZero();
+    assertThat(send(moveAt(-40, 2), slow)).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(at(-40, update -> update.add(record("b.earth. 60 TXT b"))), slow)).isZero();
+    pass(41);
     assertThat(send(moveAt(-40, 2), slow)).isZero();
     assertThat(send(moveAt(-40, 3), connectionOf(slow))).isZero();
     assertThat(printer()).containsExactly(address(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateUpdateUndoesNoOtherHostsChangeHoweverNewItsConnection(boolean tcp) throws IOException {
+    byte[] delayed = moveAt(0, 1);
+    pass(3);
+    deleteByHttp(OTHER);
+    pass(3);
+
+    assertThat(send(delayed, tcp ? new Client() : udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norWhatItsHostSignedWithinASecond(int laterS) throws IOException {
+    byte[] delayed = moveAt(0, 1);
+    pass(laterS);
+    assertThat(send(moveAt(0, 2), udp())).isZero();
+    pass(10);
+
+    assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).containsExactly(address(2));
+  }
+
+  @Test
+  void butAConnectionKeepsItsOwnUpdatesInOrder() throws IOException {
+    Client client = new Client();
+    byte[] second = moveAt(0, 2);
+    assertThat(send(moveAt(0, 1), client)).isZero();
+    pass(10);
+
+    assertThat(send(second, client)).isZero();
+  }
+
   @Test
   void allThatLayInAConnectionThroughItsSilenceFails() throws IOException {
     Client stalled = new Client();
-    endSilence(stalled);
+    deleteByHttp(OTHER);
+    stalled.silenceMs = 10_000;
 
     for (int signedS = -9; signedS <= -3; signedS += 3) {
       assertThat(send(moveAt(signedS, 1), stalled)).isEqualTo(Rcode.SERVFAIL);
     }
     assertThat(printer()).isEmpty();
-    assertThat(send(moveAt(0, 2), stalled)).isZero();
+    assertThat(send(moveAt(0, 2), stalled)).as("signed after the silence").isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-40, 40})
-  void aConnectionsOwnLagIsAllowedFor(int skewS) throws IOException {
+  void aWrongClockThatWritesAfterASilenceIsTaken(int skewS) throws IOException {
     Client client = new Client();
     assertThat(send(moveAt(skewS, 1), client)).isZero();
-    endSilence(client);
+    pass(5);
+    client.silenceMs = 5000;
+
     assertThat(send(moveAt(skewS, 2), client)).isZero();
-    endSilence(client);
-
-    byte[] late = at(skewS - 5, update -> update.add(record("b.earth. 60 TXT b")));
-    assertThat(send(late, client)).isEqualTo(Rcode.SERVFAIL);
-    endSilence(client);
-    byte[] next = at(skewS - 5, update -> update.add(record("c.earth. 60 TXT c")));
-    assertThat(send(next, client)).as("a second stall").isEqualTo(Rcode.SERVFAIL);
-  }
-
-  @Test
-  void aSlowClockThatFirstWritesAfterASilenceFailsOnlyUntilTheNext() throws IOException {
-    Client client = new Client();
-    endSilence(client);
-    assertThat(send(moveAt(-40, 1), client)).isEqualTo(Rcode.SERVFAIL);
-    endSilence(client);
-
-    assertThat(send(moveAt(-40, 1), client)).isZero();
   }
 
   @ParameterizedTest
@@ -341,20 +364,19 @@ class ResentUpdateTest {
   @ValueSource(ints = {-40, 0, 40})
   void whatLayInANewConnectionUndoesNothingThoughItStallsTwice(int skewS) throws IOException {
     Client stalled = new Client();
-    stalled.openedAt = OptionalLong.of(rig.loop.nanos());
     byte[] first = moveAt(skewS, 1);
     pass(5);
-    deleteByHttp(InetAddress.getByName("127.0.0.2"));
-    stalled.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
+    deleteByHttp(OTHER);
+    stalled.silenceMs = 5000;
     assertThat(send(first, stalled)).isEqualTo(Rcode.SERVFAIL);
     byte[] second = moveAt(skewS, 2);
     pass(5);
-    deleteByHttp(InetAddress.getByName("127.0.0.2"));
-    stalled.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
+    deleteByHttp(OTHER);
+    stalled.silenceMs = 5000;
 
     assertThat(send(second, stalled)).isEqualTo(Rcode.SERVFAIL);
     assertThat(printer()).isEmpty();
-    assertThat(stalled.closing).isTrue();
+    pass(Math.max(0, -skewS));
     assertThat(send(moveAt(skewS, 3), new Client())).as("on a new connection").isZero();
   }
 
@@ -380,11 +402,6 @@ class ResentUpdateTest {
     var updater = new Updater(subject, rig.replica);
     assertThat(rig.replica.await(updater.apply(List.of(deletion), () -> {}, sender)).count())
         .isOne();
-  }
-
-  private void endSilence(Client client) {
-    rig.scheduler.runFor(2000);
-    client.silenceEndedAt = OptionalLong.of(rig.loop.nanos());
   }
 
   private static Client connectionOf(Client other) {

@@ -35,6 +35,8 @@ class LastChangesTest {
   private static final Rr RECORD = RecordText.parse("a.earth. 60 A 192.0.2.1");
   private static final Transaction ADD = new Transaction(APEX, List.of(), List.of(RECORD));
   private static final Transaction DELETE = new Transaction(APEX, List.of(RECORD), List.of());
+  private static final Transaction OTHER =
+      new Transaction(APEX, List.of(), List.of(RecordText.parse("b.earth. 60 A 192.0.2.1")));
 
   private long now = 1000;
   private final LocalReplica replica =
@@ -72,6 +74,7 @@ class LastChangesTest {
   @Test
   void theLastOfManyZonesInOneRequestCountsToo() {
     Lease late = lease();
+    Lease unstamped = unstamped(0);
     now += 2100;
     ByteWriter request = lease().write(new ByteWriter()).u8(Requests.TRANSACTIONS);
     var info = new ZoneInfo("earth", 1000, ZoneInfo.WITH_ORIGIN);
@@ -86,7 +89,8 @@ class LastChangesTest {
     assertThat(((Applied) result).count()).isEqualTo(201);
 
     assertThat(update(ADD, late)).isZero();
-    assertThat(changes.isOvertaken(late, APEX, ADD.names(), true)).isTrue();
+    assertThat(update(ADD, unstamped)).isZero();
+    assertThat(update(OTHER, unstamped)).isOne();
   }
 
   @Test
@@ -105,13 +109,38 @@ class LastChangesTest {
   @ParameterizedTest
   @CsvSource({"3500, false", "500, true"})
   void aLargeTransactionOvertakesOnlyWhatHadRunOutBeforeItCame(long age, boolean overtakes) {
-    Sender.Heard heard = new Sender.Heard(0, now, now, 2000);
-    Lease signed = changes.lease(new Sender(0, 0, () -> heard));
     long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
     now += 3000;
-    propose(new UpdateCommand.Part(id, 0, true, DELETE.toPart(null), lease(), null, age));
+    propose(new UpdateCommand.Part(id, 0, false, DELETE.toPart(null), lease(), null, age));
+    byte[] last = DELETE.with(List.of(), List.of()).toPart(null);
+    propose(new UpdateCommand.Part(id, 1, true, last, lease(), null, age));
 
-    assertThat(changes.isOvertaken(signed, APEX, ADD.names(), true)).isEqualTo(overtakes);
+    assertThat(update(OTHER, unstamped(3000))).isOne();
+    assertThat(update(ADD, unstamped(3000))).isEqualTo(overtakes ? 0 : 1);
+  }
+
+  @Test
+  void withoutAStampEveryChangeOfItsNamesCountsOnceItIsLate() {
+    Lease timely = unstamped(0);
+    Lease held = unstamped(0);
+    Lease heldOfOtherName = unstamped(0);
+    now += 500;
+    update(DELETE, lease());
+    assertThat(update(DELETE, timely)).isOne();
+    now += 10_000;
+
+    assertThat(update(ADD, held)).isZero();
+    assertThat(update(OTHER, heldOfOtherName)).isOne();
+  }
+
+  @Test
+  void anOrderChangesEveryNameOfItsZone() {
+    now += 3000;
+    replica.entry(() -> changes.ordered(lease(), List.of(Name.of("other."))));
+    assertThat(update(OTHER, unstamped(3000))).isOne();
+    replica.entry(() -> changes.ordered(lease(), List.of(APEX)));
+
+    assertThat(update(ADD, unstamped(3000))).isZero();
   }
 
   @Test
@@ -134,7 +163,7 @@ class LastChangesTest {
     update(DELETE, lease());
     for (int generation = 0; generation < 2; generation++) {
       now += 11 * 60_000;
-      replica.entry(() -> changes.ordered(late));
+      replica.entry(() -> changes.ordered(late, List.of()));
     }
 
     List<Page.Row> rows = new ArrayList<>();
@@ -145,6 +174,11 @@ class LastChangesTest {
 
   private Lease lease() {
     var heard = new Sender.Heard(replica.state.peekPosition(), now, now, 2000);
+    return changes.lease(new Sender(++senders, 1, () -> heard));
+  }
+
+  private Lease unstamped(long age) {
+    var heard = new Sender.Heard(0, now - age, now - age, 2000);
     return changes.lease(new Sender(++senders, 1, () -> heard));
   }
 

@@ -60,6 +60,25 @@ class StampsTest {
   }
 
   @Test
+  void norOneWithoutAStampThatStallsInItsBodyOrBeforeItsHead() throws IOException {
+    assertThat(send("", () -> {}, ADD, () -> stall(DELETE), ADD)).contains(Stamps.OVERTAKEN);
+    try (Socket socket = connect()) {
+      stall(DELETE);
+      socket.getOutputStream().write((head("", ADD.length()) + ADD).getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(Stamps.OVERTAKEN);
+    }
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void oneWithoutAStampIsJudgedByItsOwnNames() throws IOException {
+    Runnable other = () -> stall(ADD.replace("a.mars", "b.mars"));
+
+    assertThat(send("", () -> {}, ADD, other, ADD)).contains("\"applied\":2");
+  }
+
+  @Test
   void norDoTheLaterBatchesOfALongOne() throws IOException {
     String first = ADD.repeat(5000);
     Runnable onceSaved =
@@ -198,12 +217,19 @@ class StampsTest {
   }
 
   private Socket begin(String stamp, int length) throws IOException {
-    String head =
-        "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n"
-            .formatted(UpdateRoutes.PATH, LiveIsland.TOKEN, Stamps.HEADER, stamp, length);
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort());
-    socket.getOutputStream().write(head.getBytes(UTF_8));
+    Socket socket = connect();
+    socket.getOutputStream().write(head(stamp, length).getBytes(UTF_8));
     return socket;
+  }
+
+  private Socket connect() throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), island.server.address().getPort());
+  }
+
+  private static String head(String stamp, int length) {
+    String stamped = stamp.isEmpty() ? "" : Stamps.HEADER + ": " + stamp + "\r\n";
+    return "POST %s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n"
+        .formatted(UpdateRoutes.PATH, LiveIsland.TOKEN, stamped, length);
   }
 
   private void stall(String meanwhile) {
