@@ -179,9 +179,11 @@ final class SideZones {
     Zone zone = own(site, apex).orElse(null);
     if (machine != null && zone != null) {
       var change = new Transaction(apex, zone.at(record.owner()), List.of(record));
-      // Its key is for this name alone, and it also tries another.
+      // Its key is for this name alone, and it also tries another, or to take those below.
       Name other = record.owner().equals(apex) ? Workload.below("stray", apex) : apex;
-      var stray = new Transaction(apex, List.of(), List.of(RecordText.parse(other + " 9 TXT x")));
+      String text =
+          record.owner().hash() % 2 == 0 ? other + " 9 TXT x" : record.owner() + " 9 NS x.";
+      var stray = new Transaction(apex, List.of(), List.of(RecordText.parse(text)));
       var key =
           new Editor("host", "10.0.0.3", new Scope(List.of(new ZonePattern(record.owner())), null));
       referee.expect(

@@ -106,15 +106,20 @@ record DynamicUpdate(Name zone, List<Item> prerequisites, List<Item> updates) {
     return updates.stream().filter(item -> item.dclass() == DClass.IN).map(Item::record).toList();
   }
 
+  /** The names of which it deletes every set. */
+  List<Name> emptied() {
+    return updates.stream()
+        .map(Item::record)
+        .filter(it -> it.type() == Type.ANY)
+        .map(Rr::owner)
+        .toList();
+  }
+
   /** Returns the rcode, having changed the draft only if that is NOERROR. */
   int applyTo(OpenZone open) {
     int rcode = check(open.draft);
     if (rcode == Rcode.NOERROR) {
-      for (Item item : updates) {
-        if (item.record().type() == Type.ANY) {
-          open.requireEveryType(item.record().owner());
-        }
-      }
+      emptied().forEach(open::requireEveryType);
       Change change = over(open.draft);
       open.update(change, change::apply);
     }

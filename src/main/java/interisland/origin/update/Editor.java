@@ -5,11 +5,13 @@ import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
 import interisland.dns.access.Grant;
 import interisland.dns.access.Scope;
 import interisland.zone.Zone;
 import interisland.zone.journal.Author;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,8 @@ import org.xbill.DNS.Type;
 
 /**
  * Who sends an update, and what they may change. A gateway judges that before it proposes, except
- * for a deletion of all of a name's sets. So the log carries the scope's types, but not its names.
+ * for a deletion of all of a name's sets. So the log carries only the scope {@link #about} such
+ * names.
  */
 public record Editor(String holder, String address, Scope scope) {
   /** Stands for the island itself, which may change anything and leaves no name. */
@@ -50,6 +53,10 @@ public record Editor(String holder, String address, Scope scope) {
     }
   }
 
+  Editor about(List<Name> owners) {
+    return scope.isAll() ? this : new Editor(holder, address, scope.about(owners));
+  }
+
   Author at(long timeMs) {
     return new Author(timeMs / 1000, holder, address);
   }
@@ -60,6 +67,8 @@ public record Editor(String holder, String address, Scope scope) {
     if (types != null) {
       types.stream().sorted().forEach(out::u16);
     }
+    out.varint(scope.names().size());
+    scope.names().forEach(pattern -> out.sized(pattern.name().wire()));
     return out;
   }
 
@@ -71,7 +80,10 @@ public record Editor(String holder, String address, Scope scope) {
     for (long left = count - 1; left > 0; left--) {
       types.add(in.u16());
     }
-    return new Editor(
-        holder, address, count == 0 ? Scope.ALL : new Scope(Scope.ALL.names(), types));
+    List<ZonePattern> names = new ArrayList<>();
+    for (long left = in.varint(); left > 0; left--) {
+      names.add(new ZonePattern(Name.fromWire(in.sized())));
+    }
+    return new Editor(holder, address, new Scope(names, count == 0 ? null : types));
   }
 }

@@ -142,10 +142,10 @@ public final class Updater {
             () -> headroom.makeFor(jump.apex(), jump.serial()).thenApply(_ -> Applied.NONE));
       }
       if (large) {
-        requests.add(large(transaction, sender.editor(), permit));
+        requests.add(large(transaction, sender.editor().about(List.of()), permit));
       } else {
         if (batch.size() == 0) {
-          sender.editor().write(batch.u8(Requests.FROM)).u8(Requests.TRANSACTIONS);
+          sender.editor().about(List.of()).write(batch.u8(Requests.FROM)).u8(Requests.TRANSACTIONS);
         }
         int before = batch.size();
         transaction.write(batch);
@@ -247,7 +247,8 @@ public final class Updater {
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
-    ByteWriter out = arrival.editor().write(new ByteWriter().u8(Requests.FROM));
+    ByteWriter out =
+        arrival.editor().about(update.emptied()).write(new ByteWriter().u8(Requests.FROM));
     if (message.getTSIG() != null) {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,30 @@ class UpdaterTest {
     assertThat(IntStream.rangeClosed(1, 4).mapToObj(step -> ledger.author(EARTH, start + step)))
         .extracting("by")
         .containsExactly("pump", "pump", "ops", "pump");
+  }
+
+  @Test
+  void aKeyForOneNameDoesNotDeleteItsDelegationWithAllOfItsSets() {
+    apply(add("wiki.earth. 60 NS ns.test."));
+    Update deletion = new Update(EARTH.toDnsjava());
+    deletion.delete(Name.of("wiki.earth.").toDnsjava());
+    var wiki = ZonePattern.of("wiki.earth.");
+    Function<List<ZonePattern>, CompletableFuture<Integer>> sendWith =
+        names -> {
+          var key = new Editor("wiki", "::1", new Scope(names, null));
+          var arrival =
+              new Updater.Arrival(InetAddress.getLoopbackAddress(), Updater.NO_CONNECTION, 0, key);
+          var rcode = updater.update(deletion, arrival, () -> true, () -> {});
+          scheduler.runFor(1000);
+          return rcode;
+        };
+
+    assertThat(sendWith.apply(List.of(wiki, ZonePattern.of("*.dhcp.earth."))))
+        .isCompletedExceptionally();
+    assertThat(at("wiki.earth.")).hasSize(1);
+    assertThat(sendWith.apply(List.of(wiki, ZonePattern.of("*.wiki.earth."))))
+        .isCompletedWithValue(0);
+    assertThat(at("wiki.earth.")).isEmpty();
   }
 
   @Test
