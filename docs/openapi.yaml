@@ -244,8 +244,6 @@ paths:
         - {name: keep_serial, in: query, schema: {type: boolean}, description: "Take the file's serial, even if clients may have seen a later one."}
         - {name: hide, in: query, schema: {type: boolean}, description: "Hide the zone first, as for text that has the comment `; interisland: hidden`."}
         - {name: local, in: query, schema: {type: boolean}, description: "Serve it at this island alone, under any name."}
-        - {name: Interisland-File, in: header, schema: {type: string}, description: "As for a load."}
-        - {name: Interisland-Moves-Base, in: header, schema: {type: boolean}, description: "As for a load."}
         - {name: force, in: query, schema: {type: boolean}, description: "Add a zone that has moved here, though this is not the version that its deed names, or one with an unsigned or very large set."}
         - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}
@@ -278,8 +276,6 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}, description: "The zone's apex."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Only show the difference."}
         - {name: force, in: query, schema: {type: boolean}, description: "Take a file that has an older serial, or whose base lacks an update or another load."}
-        - {name: Interisland-File, in: header, schema: {type: string}, description: "A name for the file that no copy of it shares. An export that is loaded again may undo its earlier loads only under the name that the last one gave."}
-        - {name: Interisland-Moves-Base, in: header, schema: {type: boolean}, description: "Send it if you will write the reply's base into the file. The old base can then undo no load, under any name."}
         - {name: hidden, in: query, schema: {type: boolean}, description: "Refuse unless the zone is hidden, as for text that has the comment `; interisland: hidden`."}
         - {name: base, in: query, schema: {type: string}, description: "The last change that the file has seen, in place of its comment `; interisland: base`."}
         - {name: format, in: query, schema: {type: string}, description: "text (the default), or records, which the commands send."}

@@ -57,3 +57,16 @@ That was first filed as a limit, but the command can mark those files too (`Load
 | **Give each part a comment for each zone, and send the first load's base if one lacks it** | Chosen. The gateway's rules for copies then apply, unchanged. |
 
 The cost is that a part which is included later looks like a copy, and may need a fresh base. A read-only part gets no comment, like any read-only file.
+
+## No exception
+
+What was left of the exception still lost data: a stale copy over a read-only file undid its loads. It also needed the whole history in memory. So the option that was turned down above is now the rule: without `--force`, a load may not add or delete a record that has changed since its base, whatever file it comes from. A base that the history does not reach is refused.
+
+| option | verdict |
+|---|---|
+| Keep the exception for read-only files, as a limit | A copy and an edit can have the same bytes and path, so it can always lose an acknowledged load. |
+| Keep the new base in a file beside the read-only one | The folder may be read-only too, and a copy that overwrites the zone file would inherit it. |
+| Count a read-only part as the oldest copy at every load | A part that never changes would then stop the writable ones from revising anything. |
+| **No exception; print the new base; keep a hash of the read-only parts** | Chosen. The headers `Interisland-File` and `Interisland-Moves-Base` went with it. |
+
+**Cost.** A script that loads one export again and again must pass each load's base to the next, or drop the comment and use `zone set --no-updates`. An export of an earlier life of a zone, or of another island, needs `--force`.

@@ -1,9 +1,11 @@
-# A file behind a changed link counts as a copy
+# A file behind a changed link counted as a copy (O33)
 
-**Open.** Script: `checks/known/same_path_behind_symlink_counts_as_copy.py`. It has no id. Found by the independent check of [the mend for copies](copy-of-an-export-undoes-its-edit.md), which caused it.
+Script: `same_path_behind_symlink_counts_as_copy`, now retired. Found by the independent check of [the mend for copies](copy-of-an-export-undoes-its-edit.md), which caused it.
 
-**How it shows.** One user loads from one path, and a symbolic link in it is then pointed at another folder. A load that takes back an earlier edit is refused as a copy's. The manual says only "the same path" (O19). Nothing is lost.
+**How it showed.** One user loaded from one path, and a symbolic link in it was then pointed at another folder. A load that took back an earlier edit was refused as a copy's, though the manual said "the same path".
 
-**Cause.** The command names a file by its real path.
+**Cause.** The command named a file by its real path. Naming it by the path as typed would have let a link to a colleague's copy pass for the original.
 
-**No fix was built.** Naming it by the path as typed would let a link that is pointed at a colleague's copy pass for the original, which can lose an edit.
+**Fix.** [No path counts any more](copy_over_read_only_file_undoes_its_load.md). Such a load is refused wherever the file lies, and is taken with the `--base` that the last load printed.
+
+**Test.** `KeptUpdatesIT.aCopyOverAReadOnlyFileUndoesNoLoadButThePrintedBaseLetsAnEditDoSo`.

@@ -7,6 +7,8 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.node.admin.LaterLoads;
+import interisland.node.admin.ZoneHistory;
 import interisland.origin.serial.CeilingCommand.Jump;
 import interisland.origin.update.Transaction;
 import interisland.origin.zones.LastUpdates;
@@ -19,13 +21,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operator keeps a zone in files while hosts update it. Exports of any age, from any island and
  * any life of the origin, are edited and loaded, now and then by force. Their serials often jump,
- * and the operator sometimes makes room for that. No load that is not forced may undo an update.
+ * and the operator sometimes makes room for that. No load that is not forced may undo an update, or
+ * a load that is later than its base.
  */
 final class Filing implements Story {
   private record File(List<Rr> records, @Nullable Base base) {}
@@ -113,6 +117,10 @@ final class Filing implements Story {
             .of(held)
             .requireSeen(file.base, load.serial(), load, () -> false);
       }
+      if (!forced && file.base != null) {
+        LaterLoads.requireKept(
+            new ZoneHistory(Supplier::get, island.ledger(), apex), held, file.base, load);
+      }
     } catch (Refusal _) {
       return;
     }
@@ -123,7 +131,10 @@ final class Filing implements Story {
     // What a forced load did to the hosts is no update, so a later load may reverse it.
     boolean undoes =
         load.deletes().stream()
-            .anyMatch(record -> record.owner().isWithin(hosts) && !touchedByForce.contains(record));
+            .anyMatch(
+                record ->
+                    (record.owner().isWithin(hosts) && !touchedByForce.contains(record))
+                        || (file.base != null && !file.records.contains(record)));
     List<Rr> adds = Stream.concat(Stream.of(load.soa()), load.adds().stream()).toList();
     var change = new Transaction(apex, load.deletes(), adds, held.head().chain(), file.base);
     zones.referee.expect(

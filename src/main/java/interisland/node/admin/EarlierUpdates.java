@@ -2,16 +2,10 @@ package interisland.node.admin;
 
 import interisland.dns.Delta;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.origin.zones.LastUpdates;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
-import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Guards the updates that a zone had before it was kept in files, whose loads name no base. */
 record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
@@ -24,7 +18,7 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
     if (!orders.read(() -> lastUpdates.refusesUpdates(apex))) {
       return false;
     }
-    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
+    ZoneHistory history = new ZoneHistory(orders::read, ledger, apex);
     OptionalLong beforeUpdates =
         orders
             .read(() -> lastUpdates.versionBeforeUpdates(apex))
@@ -33,26 +27,9 @@ record EarlierUpdates(Orders orders, Ledger ledger, LastUpdates lastUpdates) {
     if (beforeUpdates.isEmpty() && !load.deletes().isEmpty()) {
       return false;
     }
-    return !undoesAny(
-        load, history, beforeUpdates.orElseGet(history::oldest), held.head().sequence());
-  }
-
-  private static boolean undoesAny(Delta load, ZoneHistory history, long from, long to) {
-    Set<Rr> deleted = essence(load.deletes());
-    Set<Rr> added = essence(load.adds());
-    AtomicBoolean undoes = new AtomicBoolean();
-    Consumer<Delta> judge =
-        change -> {
-          if (change.adds().stream().map(Rr::essence).anyMatch(deleted::contains)
-              || change.deletes().stream().map(Rr::essence).anyMatch(added::contains)) {
-            undoes.set(true);
-          }
-        };
-    history.edits(from, to, judge);
-    return undoes.get();
-  }
-
-  private static Set<Rr> essence(List<Rr> records) {
-    return records.stream().map(Rr::essence).collect(Collectors.toSet());
+    LoadEdits edits = new LoadEdits(load, _ -> true, _ -> true);
+    return history
+        .firstIn(beforeUpdates.orElseGet(history::oldest), held.head().sequence(), edits::undoneOf)
+        .isEmpty();
   }
 }

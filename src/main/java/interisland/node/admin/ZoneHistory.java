@@ -13,18 +13,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
-record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
+public record ZoneHistory(Reader state, Ledger ledger, Name apex) {
+  /** Reads on the state loop. */
+  public interface Reader {
+    <T> T read(Supplier<T> reading);
+  }
+
   private static final int PAGE_BYTES = 256 << 10;
 
   long oldest() {
-    return orders.read(() -> ledger.oldestSequence(apex));
+    return state.read(() -> ledger.oldestSequence(apex));
   }
 
   /** Empty unless the history has this very version. */
   OptionalLong sequenceOf(Base version) {
-    return orders.read(
+    return state.read(
         () ->
             ledger.sequenceOf(apex, version.serial()).stream()
                 .filter(sequence -> sequence >= ledger.oldestSequence(apex))
@@ -35,35 +42,46 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
                 .findFirst());
   }
 
-  /** As {@link #walk}, but visits the edits, and those of a large transaction piece by piece. */
-  void edits(long from, long to, Consumer<Delta> visitor) {
-    walk(
-        from,
-        to,
-        step -> {
-          for (int index = 0; index < step.pieces(); index++) {
-            visitor.accept(piece(step, index).delta());
+  /**
+   * The first that a search finds in the edits after one sequence, up to another. A large
+   * transaction's come piece by piece.
+   */
+  <T> Optional<T> firstIn(long from, long to, Function<Delta, Optional<T>> search) {
+    for (long next = from; next < to; ) {
+      for (Step step : page(next, to).orElseThrow(ZoneHistory::dropped)) {
+        for (int index = 0; index <= step.pieces(); index++) {
+          Optional<T> found =
+              search.apply((index < step.pieces() ? piece(step, index) : step).delta());
+          if (found.isPresent()) {
+            return found;
           }
-          visitor.accept(step.delta());
-        });
+        }
+        next++;
+      }
+    }
+    return Optional.empty();
   }
 
   /** Visits the transactions after one sequence, up to another, as far as they are kept. */
   void walk(long from, long to, Consumer<Step> visitor) {
     for (long next = from; next < to; ) {
-      long at = next;
-      List<Step> page = orders.read(() -> ledger.history(apex, at, PAGE_BYTES));
+      Optional<List<Step>> page = page(next, to);
       if (page.isEmpty()) {
         return;
       }
-      page.stream().limit(to - at).forEach(visitor);
-      next += page.size();
+      page.get().forEach(visitor);
+      next += page.get().size();
     }
+  }
+
+  private Optional<List<Step>> page(long from, long to) {
+    List<Step> page = state.read(() -> ledger.history(apex, from, PAGE_BYTES));
+    return page.isEmpty() ? Optional.empty() : Optional.of(page.stream().limit(to - from).toList());
   }
 
   /** The known authors of the transactions after one sequence, up to another. */
   Map<Long, Author> authors(long from, long to) {
-    return orders.read(
+    return state.read(
         () -> {
           Map<Long, Author> authors = new HashMap<>();
           for (long sequence = from + 1; sequence <= to; sequence++) {
@@ -78,9 +96,12 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
 
   /** One piece of a large transaction. */
   Step piece(Step step, int index) {
-    return orders
+    return state
         .read(() -> Optional.ofNullable(ledger.piece(apex, step.sequence(), index)))
-        .orElseThrow(
-            () -> new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped"));
+        .orElseThrow(ZoneHistory::dropped);
+  }
+
+  private static Refusal dropped() {
+    return new Refusal(Refusal.Reason.CONFLICT, "that history has just been dropped");
   }
 }

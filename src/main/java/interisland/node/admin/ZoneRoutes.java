@@ -1,10 +1,8 @@
 package interisland.node.admin;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import interisland.base.codec.Sha256;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.View;
 import interisland.cluster.state.Views;
@@ -48,7 +46,6 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -131,7 +128,7 @@ public final class ZoneRoutes implements RouteGroup {
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone zone = received.zone();
     int own = Serials.of(requireNonNull(zone.soa()));
-    Base base = baseToKeep(call, base(call, received));
+    Base base = base(call, received);
     boolean local = call.flag("local");
     boolean awaited = !local && isAwaited(apex);
     boolean handedOver = awaited && isHandedOver(zone, call.flag("force"));
@@ -192,15 +189,7 @@ public final class ZoneRoutes implements RouteGroup {
         .or(() -> call.parameter("base"))
         .map(Base::parse)
         .or(() -> Optional.ofNullable(text.base()))
-        .map(base -> base.inFile(fileNumber(call)))
         .orElse(null);
-  }
-
-  /** Once a file's base has moved on, any file that still has the old one is a copy. */
-  private @Nullable Base baseToKeep(Call call, @Nullable Base base) {
-    return base == null || !Boolean.parseBoolean(call.header(ZoneUpload.MOVES_BASE_HEADER))
-        ? base
-        : base.inFile(random.nextLong());
   }
 
   /** The version that a file made at this serial. Null if another load has already followed. */
@@ -209,14 +198,6 @@ public final class ZoneRoutes implements RouteGroup {
         .filter(version -> version.serial() == serial)
         .map(Base::toString)
         .orElse(null);
-  }
-
-  /** A file that the call does not name may be anybody's copy, so it is like no other. */
-  private long fileNumber(Call call) {
-    String name = call.header(ZoneUpload.FILE_HEADER);
-    return name == null || name.isBlank()
-        ? random.nextLong()
-        : ByteBuffer.wrap(Sha256.of(name.getBytes(UTF_8))).getLong();
   }
 
   private boolean isOwn(@Nullable Zone zone) {
@@ -296,7 +277,7 @@ public final class ZoneRoutes implements RouteGroup {
         ZoneDifference.requireNotOlder(held, file, delta.get());
         if (base != null && !readHere(() -> lastUpdates.hasSeenAllButLeaps(held, base))) {
           LaterLoads.requireKept(
-              new ZoneHistory(orders, island.ledger(), apex), held, made, base, delta.get());
+              new ZoneHistory(orders::read, island.ledger(), apex), held, base, delta.get());
         }
       }
       if (delta.isEmpty() && !dryRun && SerialGuard.isHeldBack(island.state().island(), held)) {
@@ -356,8 +337,7 @@ public final class ZoneRoutes implements RouteGroup {
   private @Nullable Refusal apply(Call call, Delta delta, Zone held, @Nullable Base base) {
     List<Rr> adds = Stream.concat(Stream.of(delta.soa()), delta.adds().stream()).toList();
     var transaction =
-        new Transaction(
-            delta.apex(), delta.deletes(), adds, held.head().chain(), baseToKeep(call, base));
+        new Transaction(delta.apex(), delta.deletes(), adds, held.head().chain(), base);
     Sender sender = Orders.sender().as(Editor.of(call.grant(), call.client()));
     return Call.await(updater.apply(List.of(transaction), call.permit(), sender), Orders.PATIENCE)
         .refusal();
@@ -490,7 +470,7 @@ public final class ZoneRoutes implements RouteGroup {
     Zone zone = shownWhole(apex);
     Ledger ledger = island.ledger();
     long head = zone.head().sequence();
-    ZoneHistory history = new ZoneHistory(orders, ledger, apex);
+    ZoneHistory history = new ZoneHistory(orders::read, ledger, apex);
     long oldest = history.oldest();
     long from =
         after.isEmpty()

@@ -29,12 +29,6 @@ public final class ZoneUpload {
   /** Has the base with its copy's number, which 0.5 would refuse in a parameter. */
   public static final String BASE_HEADER = "Interisland-Base";
 
-  /** Any name for the loaded file that its copies do not share. */
-  public static final String FILE_HEADER = "Interisland-File";
-
-  /** Says that the caller will write the reply's base into the file. */
-  public static final String MOVES_BASE_HEADER = "Interisland-Moves-Base";
-
   static final int MAX_TEXT_BYTES = 256 << 20;
   static final int MAX_PART_BYTES = 2 << 20;
 

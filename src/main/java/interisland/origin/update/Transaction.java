@@ -42,19 +42,13 @@ public record Transaction(
   }
 
   private static @Nullable Base readFileBase(ByteReader in, byte[] base) {
-    return base.length > 0 && in.u8() != 0
-        ? new Base(in.u32(), in.u64(), in.u32(), in.u64())
-        : null;
+    return base.length > 0 && in.u8() != 0 ? new Base(in.u32(), in.u64(), in.u32()) : null;
   }
 
   private void writeBases(ByteWriter out) {
     out.sized(base);
     if (isLoad() && fileBase != null) {
-      out.u8(1)
-          .u32(fileBase.serial())
-          .u64(fileBase.chain())
-          .u32(fileBase.copy())
-          .u64(fileBase.file());
+      out.u8(1).u32(fileBase.serial()).u64(fileBase.chain()).u32(fileBase.copy());
     } else if (isLoad()) {
       out.u8(0);
     }

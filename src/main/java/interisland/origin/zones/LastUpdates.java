@@ -83,8 +83,7 @@ public final class LastUpdates {
   public void added(Zone zone, @Nullable Base base) {
     Base version = Base.of(zone);
     Base update = filesHaveAll(zone.apex()) ? null : base;
-    Base file = base != null && base.file() != 0 ? base : null;
-    note(zone.apex(), new Provenance(version, update, file, version.serial()));
+    note(zone.apex(), new Provenance(version, update, base, version.serial()));
   }
 
   /** A zone that has moved here refuses updates, as it did at its last island. */

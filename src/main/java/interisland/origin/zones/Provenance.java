@@ -45,21 +45,6 @@ public record Provenance(
     }
   }
 
-  /**
-   * Whether the file that was loaded last, or the export that began the zone, may have had this
-   * base, then or before it moved on.
-   */
-  public boolean mayBeLastFile(Base base) {
-    return lastFile == null
-        ? firstSerial != null && lastUpdate != null
-        : lastFile.file() != 0 || lastFile.mayBeSameExport(base);
-  }
-
-  /** Whether the file that was loaded last had this base, and came from the same place. */
-  public boolean isLastFile(Base base) {
-    return lastFile != null && lastFile.mayBeSameExport(base) && lastFile.file() == base.file();
-  }
-
   /** Whether the base is that of a fresh export, or of the file that was loaded last. */
   private boolean isCurrent(@Nullable Base base) {
     return base != null

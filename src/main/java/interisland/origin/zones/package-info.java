@@ -39,15 +39,14 @@
 /// # Files that keep their base
 ///
 /// The commands leave the comment alone if the file or its folder is read-only, if the file is
-/// mounted by itself into a container, or if you give `--base`. Use such a file to load one export
-/// at several islands. The island then knows the file by its user, machine and path. Only the file
-/// that was loaded last may undo its own earlier loads. It needs a higher serial each time, and
-/// must keep one of the records that it has added, or give each a new value. Signatures, NSEC and
-/// NSEC3 chains, CDS and CDNSKEY do not count as its records.
+/// mounted by itself into a container, or if you give `--base`. They print the new base instead.
+/// With its old one, such a file counts as a copy: it may not add or delete a record that has
+/// changed since, and is refused if the history does not reach that far. Signatures, NSEC and NSEC3
+/// chains, CDS and CDNSKEY are exempt in a signer's file. Over HTTP, send the `base` of each reply
+/// with the next load of that file.
 ///
-/// **A copy that overwrites such a file passes for it, and can undo its loads.** Over HTTP, send
-/// the `base` of each reply with the next load of that file. Or give the file a name that no copy
-/// shares, in the header `Interisland-File`.
+/// The comment `loaded` keeps a hash of the read-only parts. If one has changed, the files count as
+/// a copy from before their first load.
 @NullMarked
 package interisland.origin.zones;
 

@@ -2,10 +2,7 @@ package interisland.tools.cli;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import interisland.node.admin.ZoneUpload;
 import interisland.tools.client.ApiClient;
@@ -57,7 +54,6 @@ final class ZoneCommands {
   /** Reads the file here, so that its faults name it and its $INCLUDEs are found. */
   abstract static class FromFile extends Order {
     private static final long LARGE_FILE_BYTES = 8 << 20;
-    private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
     @Parameters(paramLabel = "FILE", description = "A zone file.")
     private Path file = Path.of("");
@@ -66,7 +62,7 @@ final class ZoneCommands {
     private @Nullable Name origin;
 
     private boolean large;
-    private boolean mayBeCopy;
+    private boolean hasBase;
     private @Nullable LoadedFiles files;
 
     /** The base that the file names, if it is to be replaced. */
@@ -86,6 +82,10 @@ final class ZoneCommands {
             Name.of(result.path("zone").asString()),
             moving,
             Base.parse(result.path("base").asString()));
+      } else if (hasBase && result.path("base").isString()) {
+        output.note(
+            "To load your next edit of %s, give --base %s."
+                .formatted(file, result.path("base").asString()));
       }
       return result;
     }
@@ -173,14 +173,9 @@ final class ZoneCommands {
       Base version = base == null ? null : new Base(base.serial(), base.chain());
       moving = named != null && movesBase() && files().canMove() ? named : null;
       ApiClient client = target.authorized();
-      if (base != null) {
-        client =
-            client
-                .withHeader(ZoneUpload.BASE_HEADER, base.toString())
-                .withHeader(ZoneUpload.FILE_HEADER, fileName());
-      }
+      hasBase = base != null;
       return upload(
-          moving == null ? client : client.withHeader(ZoneUpload.MOVES_BASE_HEADER, "true"),
+          base == null ? client : client.withHeader(ZoneUpload.BASE_HEADER, base.toString()),
           out -> {
             ZoneUpload.write(source, out);
             step("[2/2] waiting for the island");
@@ -197,29 +192,11 @@ final class ZoneCommands {
     Base seenByAll(Name apex, Base named) throws IOException {
       LoadedFiles.Seen seen = files().seen(apex, named);
       if (seen.behind() != null) {
-        mayBeCopy = true;
         warn(
-            "%s lacks the comment of the last load, so it counts as a copy from serial %s"
+            "%s, so it counts as a copy from serial %s"
                 .formatted(seen.behind(), Integer.toUnsignedString(seen.base().serial())));
       }
       return seen.base();
-    }
-
-    /** Stands for this machine, user and path. A pipe may give any file, so it has no name. */
-    private String fileName() {
-      try {
-        String place =
-            String.join(
-                "\n",
-                Files.readAllLines(HOST_NAME, ISO_8859_1).toString(),
-                System.getProperty("user.name"),
-                file.toRealPath().toString());
-        return Files.isRegularFile(file) && !mayBeCopy
-            ? HexFormat.of().formatHex(Sha256.of(place.getBytes(UTF_8)))
-            : "";
-      } catch (IOException _) {
-        return "";
-      }
     }
 
     private void warn(String text) {

@@ -2,6 +2,7 @@ package interisland.zone.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import interisland.base.health.Refusal;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -18,10 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chain the start of that version's hash chain, which no other history shares
  * @param copy tells exports of one version apart, and is 0 if the file does not say
- * @param file tells copies of one export apart by where they were loaded from, and is 0 outside a
- *     load. It is no part of the base's text, which a copy would share
  */
-public record Base(int serial, long chain, int copy, long file) {
+@JsonIgnoreProperties("file") // rows of format 7 have it
+public record Base(int serial, long chain, int copy) {
   /** How an export's comment begins. The base follows. */
   public static final String MARK = "; interisland: base ";
 
@@ -33,14 +33,6 @@ public record Base(int serial, long chain, int copy, long file) {
 
   public Base(int serial, long chain) {
     this(serial, chain, 0);
-  }
-
-  public Base(int serial, long chain, int copy) {
-    this(serial, chain, copy, 0);
-  }
-
-  public Base inFile(long number) {
-    return new Base(serial, chain, copy, number);
   }
 
   public static Base of(Rr soa, Head head) {

@@ -18,6 +18,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,20 @@ final class BaseComments {
         && !isMounted();
   }
 
+  /** Adds the file's bytes, as they were found, to a digest. */
+  void addTo(MessageDigest digest) throws IOException {
+    try (InputStream in = new DigestInputStream(Files.newInputStream(file), digest)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    requireAsFound();
+  }
+
+  private void requireAsFound() throws IOException {
+    if (!state(file).equals(asFound)) {
+      throw new IOException(file + " has changed meanwhile");
+    }
+  }
+
   /** A file that is mounted by itself, as into a container, cannot be replaced. */
   private boolean isMounted() {
     try {
@@ -125,9 +141,7 @@ final class BaseComments {
         }
       }
       Folders.sync(draft);
-      if (!state(file).equals(asFound)) {
-        throw new IOException(file + " has changed meanwhile");
-      }
+      requireAsFound();
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);

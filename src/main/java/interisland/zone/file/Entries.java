@@ -30,7 +30,7 @@ final class Entries {
   /** A comment that an export wrote, after an editor may have changed its spacing or its case. */
   private static final Pattern MARK =
       Pattern.compile(
-          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*)|copy\\s+(\\p{XDigit}{8})|loaded\\s+(\\S+\\s+\\S+\\s+since\\s+\\S+))",
+          "interisland:\\s*(?:(hidden)|base\\b\\s*([^\\s;]*)|copy\\s+(\\p{XDigit}{8})|loaded\\s+(\\S+\\s+\\S+\\s+since\\s+\\S+(?:\\s+parts\\s+\\S+)?))",
           Pattern.CASE_INSENSITIVE);
 
   private static final int MAX_MARK_BYTES = 1200;

@@ -1,10 +1,13 @@
 package interisland.zone.file;
 
+import interisland.base.codec.Sha256;
 import interisland.dns.Name;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +19,20 @@ public final class LoadedFiles {
   /**
    * How a comment begins in each file of a zone that has several. Then come the zone, the version
    * that the last load made, "since", and the base that the files had before their first load.
+   * Read-only files can take no comment, so "parts" and their hash follow if there are any.
    */
   static final String MARK = "; interisland: loaded ";
+
+  /** How many words the comment has before "parts". */
+  private static final int WORDS = 4;
 
   /**
    * What to send.
    *
    * @param base the last version that every file has seen
-   * @param behind a file that has missed a load which the others have seen
+   * @param behind says which file may have missed a load that the others have seen
    */
-  public record Seen(Base base, @Nullable Path behind) {}
+  public record Seen(Base base, @Nullable String behind) {}
 
   private final List<BaseComments> files = new ArrayList<>();
 
@@ -70,10 +77,17 @@ public final class LoadedFiles {
   public Seen seen(Name apex, Base base) throws IOException {
     Base since = since(apex, base);
     if (!since.isSameVersion(base)) {
+      List<String> parts = readOnlyParts();
       for (BaseComments file : files) {
         List<String> load = file.lastLoad(apex);
-        if (load.isEmpty() ? file.isWritable() : !isOf(load, base)) {
-          return new Seen(since, file.file());
+        if (isOf(load, base)) {
+          continue;
+        }
+        if (file.isWritable()) {
+          return new Seen(since, file.file() + " lacks the comment of the last load");
+        }
+        if (!load(apex, base).stream().skip(WORDS).toList().equals(parts)) {
+          return new Seen(since, file.file() + " or another read-only part has changed");
         }
       }
     }
@@ -82,13 +96,18 @@ public final class LoadedFiles {
 
   /** The files begin anew once the base has been replaced by that of a fresh export. */
   private Base since(Name apex, Base base) {
+    List<String> load = load(apex, base);
+    return load.isEmpty() ? base : Base.parse(load.get(WORDS - 1));
+  }
+
+  /** The words of the comment on the load that made this base, or none. */
+  private List<String> load(Name apex, Base base) {
     return files.stream()
         .filter(BaseComments::hasBase)
         .map(file -> file.lastLoad(apex))
         .filter(load -> isOf(load, base))
-        .map(load -> Base.parse(load.getLast()))
         .findFirst()
-        .orElse(base);
+        .orElse(List.of());
   }
 
   private static boolean isOf(List<String> load, Base base) {
@@ -97,11 +116,34 @@ public final class LoadedFiles {
 
   /** Notes that the files, which named this base, have made the next version. */
   public void moveTo(Name apex, Base base, Base next) throws IOException {
-    String load = files.size() == 1 ? null : apex + " " + next + " since " + since(apex, base);
+    List<String> words =
+        new ArrayList<>(List.of(apex + " " + next + " since " + since(apex, base)));
+    words.addAll(readOnlyParts());
+    for (BaseComments file : writable()) {
+      file.moveTo(apex, next, files.size() == 1 ? null : String.join(" ", words));
+    }
+  }
+
+  private List<BaseComments> writable() throws IOException {
+    List<BaseComments> found = new ArrayList<>();
     for (BaseComments file : files) {
       if (file.isWritable()) {
-        file.moveTo(apex, next, load);
+        found.add(file);
       }
     }
+    return found;
+  }
+
+  /** The comment's last words. */
+  private List<String> readOnlyParts() throws IOException {
+    List<BaseComments> parts = new ArrayList<>(files);
+    parts.removeAll(writable());
+    MessageDigest digest = Sha256.newDigest();
+    for (BaseComments part : parts) {
+      part.addTo(digest);
+    }
+    return parts.isEmpty()
+        ? List.of()
+        : List.of("parts", HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES));
   }
 }

@@ -219,7 +219,9 @@ class KeptUpdatesIT {
       String export = lab.command("zone", "export", "farm.earth.").ok();
       lab.command("zone", "remove", "farm.earth.").ok();
       lab.command("zone", "add", farm(drill, 10)).ok();
-      lab.command("zone", "load", edited(drill, export, 11, "alpha")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, export, 11, "alpha")).err())
+          .contains("may be a copy");
+      lab.command("zone", "load", edited(drill, export, 11, "alpha"), "--force").ok();
 
       assertThat(lab.command("zone", "load", farm(drill, 12)).err()).contains("names no base");
       assertThat(drill.outcome("earth-1", LAPTOP)).isEqualTo("ok");
@@ -278,11 +280,10 @@ class KeptUpdatesIT {
       String second = lab.command("zone", "export", "farm.earth.").ok();
       lab.command("zone", "load", edited(drill, first.replaceFirst("barn.*", ""), 2, "alpha")).ok();
       assertThat(lab.command("zone", "load", edited(drill, second, 9, "alpha")).err())
-          .contains("barn.farm.earth.", "another file has deleted");
+          .contains("barn.farm.earth.", "since then deleted");
 
-      // The file that deleted a host may bring it back.
-      lab.command("zone", "load", edited(drill, first + "farm.earth. 60 TXT one\n", 3, "alpha"))
-          .ok();
+      // The file that deleted a host may bring it back, with its last load's base.
+      loadAgain(lab, edited(drill, first + "farm.earth. 60 TXT one\n", 3, "alpha"));
       assertThat(
               lab.command(
                       "zone",
@@ -325,18 +326,19 @@ class KeptUpdatesIT {
               text -> text.replace(" 3600 ", " 7200 "));
       int serial = 3;
       for (UnaryOperator<String> edit : edits) {
-        lab.command("zone", "load", edited(drill, edit.apply(export), serial++, "alpha")).ok();
+        loadAgain(lab, edited(drill, edit.apply(export), serial++, "alpha"));
         assertThat(lab.command("zone", "load", copied(drill, export, 99, "alpha")).err())
             .contains("the file was exported at serial");
         export = edit.apply(export);
       }
 
-      // A copy that undoes nothing is taken, and from then on it is the zone's file.
-      export += "alpha.farm.earth. 60 A 10.0.0.9\n";
-      lab.command("zone", "load", copied(drill, export, 10, "beta")).ok();
-      assertThat(lab.command("zone", "load", edited(drill, export, 11, "gamma")).err())
-          .contains("beta.farm.earth.");
+      // A copy that undoes nothing is taken.
+      export = lab.command("zone", "export", "farm.earth.").ok();
+      lab.command("zone", "load", edited(drill, export, 10, "beta")).ok();
+      export += "beta.farm.earth. 60 A 10.0.0.9\n";
       lab.command("zone", "load", copied(drill, export, 11, "gamma")).ok();
+      assertThat(lab.command("zone", "load", edited(drill, export, 12, "delta")).err())
+          .contains("gamma.farm.earth.");
     }
   }
 
@@ -349,8 +351,8 @@ class KeptUpdatesIT {
       int serial = 2;
       for (String between :
           List.of(export + "pump.farm.earth. 60 A 10.0.0.3\n", export.replaceFirst("barn.*", ""))) {
-        lab.command("zone", "load", edited(drill, between, serial++, "alpha")).ok();
-        lab.command("zone", "load", edited(drill, export, serial++, "alpha")).ok();
+        loadAgain(lab, edited(drill, between, serial++, "alpha"));
+        loadAgain(lab, edited(drill, export, serial++, "alpha"));
         assertThat(lab.command("zone", "load", copied(drill, between, 99, "alpha")).err())
             .contains("the file was exported at serial");
       }
@@ -358,7 +360,7 @@ class KeptUpdatesIT {
   }
 
   @Test
-  void overHttpOnlyTheSameNamedFileUndoesALoad() throws Exception {
+  void overHttpNoNameLetsAFileUndoALoad() throws Exception {
     try (Drill drill = Drill.alone("http-exports", 1)) {
       drill.lab().command("zone", "add", farm(drill, 1)).ok();
       drill.add("earth-1", LAPTOP);
@@ -375,9 +377,24 @@ class KeptUpdatesIT {
       load(nameless, edited(drill, more, 4, "beta"));
       load(mine, edited(drill, more + "beta.farm.earth. 60 A 10.0.0.9\n", 5, "gamma"));
       Path less = edited(drill, more, 6, "beta");
-      assertThatThrownBy(() -> load(mine.withHeader("Interisland-File", "yours"), less))
-          .hasMessageContaining("gamma.farm.earth.");
-      load(mine, less);
+      assertThatThrownBy(() -> load(mine, less)).hasMessageContaining("gamma.farm.earth.");
+    }
+  }
+
+  @Test
+  void aCopyOverAReadOnlyFileUndoesNoLoadButThePrintedBaseLetsAnEditDoSo() throws Exception {
+    try (Drill drill = Drill.alone("copy-over-read-only", 1)) {
+      RunningLab lab = drill.lab();
+      lab.command("zone", "add", farm(drill, 1)).ok();
+      String export =
+          lab.command("zone", "export", "farm.earth.").ok() + "pump.farm.earth. 60 A 10.0.0.3\n";
+      var first = lab.command("zone", "load", edited(drill, export, 2, "alpha"));
+      String base =
+          Base.parse(first.err().replaceFirst("(?s).*--base (\\S+)\\..*", "$1")).toString();
+
+      assertThat(lab.command("zone", "load", edited(drill, export, 3, "beta")).err())
+          .contains("alpha.farm.earth.");
+      lab.command("zone", "load", edited(drill, export, 3, "beta"), "--base", base).ok();
     }
   }
 
@@ -468,13 +485,12 @@ class KeptUpdatesIT {
 
       // One file changes its own host, adds another, renames that, and drops an exported one.
       String moved = second + "beta.farm.earth. 60 A 10.0.0.8\n";
-      lab.command("zone", "load", edited(drill, moved, 4, "gamma")).ok();
-      lab.command("zone", "load", edited(drill, moved, 5, "delta")).ok();
-      lab.command("zone", "load", edited(drill, moved.replaceFirst("alpha.*", ""), 6, "delta"))
-          .ok();
+      loadAgain(lab, edited(drill, moved, 4, "gamma"));
+      loadAgain(lab, edited(drill, moved, 5, "delta"));
+      loadAgain(lab, edited(drill, moved.replaceFirst("alpha.*", ""), 6, "delta"));
       lab.command("zone", "load", farm(drill, 7, BARN)).ok();
       assertThat(lab.command("zone", "load", edited(drill, moved, 8, "barn")).err())
-          .contains("barn.farm.earth.", "may never have had");
+          .contains("the file was exported at serial", "since then");
     }
   }
 
@@ -486,9 +502,11 @@ class KeptUpdatesIT {
       lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
       String export = lab.command("zone", "export", "farm.earth.").ok();
       lab.command("zone", "load", edited(drill, export, 2, "alpha")).ok();
+      String base = exportedBase(lab);
       restore(drill);
-      String less = export.replaceFirst("barn.*", "");
-      lab.command("zone", "load", edited(drill, less, exportedSerial(lab) + 1, "alpha")).ok();
+      Path less =
+          edited(drill, export.replaceFirst("barn.*", ""), exportedSerial(lab) + 1, "alpha");
+      lab.command("zone", "load", less, "--base", base).ok();
     }
   }
 
@@ -507,7 +525,7 @@ class KeptUpdatesIT {
             %2$s.farm.earth. 60 RRSIG NSEC3 13 3 60 20600101000000 20200101000000 1 farm.earth. %3$s
             """
                 .formatted(serial, ("" + serial).repeat(32), serial + "A".repeat(85) + "==");
-        lab.command("zone", "load", edited(drill, export + signing, serial, "www")).ok();
+        loadAgain(lab, edited(drill, export + signing, serial, "www"));
       }
       assertThat(lab.command("zone", "load", edited(drill, export, 5, "www")).err())
           .contains("DNSKEY", "may never have had");
@@ -534,10 +552,19 @@ class KeptUpdatesIT {
     var _ = client.post("/v1/admin/zones/load?zone=farm.earth.", Files.readAllBytes(file));
   }
 
+  /** Loads a read-only file with the base that the last load made. */
+  private static void loadAgain(RunningLab lab, Path file) {
+    lab.command("zone", "load", file, "--base", exportedBase(lab)).ok();
+  }
+
   private static int exportedSerial(RunningLab lab) {
+    return Base.parse(exportedBase(lab)).serial();
+  }
+
+  private static String exportedBase(RunningLab lab) {
     String comment =
         lab.command("zone", "export", "farm.earth.").ok().lines().findFirst().orElseThrow();
-    return Base.parse(comment.substring(Base.MARK.length())).serial();
+    return comment.substring(Base.MARK.length());
   }
 
   /** The file is read-only, so it keeps its base. {@link MovedBaseIT} has the other kind. */

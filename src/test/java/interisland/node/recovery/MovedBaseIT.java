@@ -66,7 +66,11 @@ class MovedBaseIT {
       assertThat(lab.command("zone", "load", edit(copy, 99, text -> text)).err())
           .contains("may be a copy");
       edit(withMode(file, "rw-r--r--"), 20, text -> text.replace(PUMP, ""));
-      lab.command("zone", "load", withMode(file, mode)).ok();
+      if (mode.startsWith("rw")) {
+        lab.command("zone", "load", file).ok();
+      } else {
+        lab.command("zone", "load", withMode(file, mode), "--base", baseOf(export(drill))).ok();
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.base.codec.Cbor;
 import interisland.base.store.Folders;
 import interisland.dns.Name;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,7 +104,31 @@ class BaseTest {
 
     Files.writeString(shared, "@ 60 TXT a");
     assertThat(LoadedFiles.of(folder.resolve("luna.zone")).seen(zones.getLast(), NEXT))
-        .isEqualTo(new LoadedFiles.Seen(BASE, shared.toRealPath()));
+        .isEqualTo(
+            new LoadedFiles.Seen(
+                BASE, shared.toRealPath() + " lacks the comment of the last load"));
+  }
+
+  @Test
+  void aReadOnlyPartCountsAsTheOldestCopyOnceItHasChanged(@TempDir Path folder) throws IOException {
+    Name zone = Name.of("earth.");
+    Path part = Files.writeString(folder.resolve("part"), "@ 60 TXT a");
+    Path file = Files.writeString(folder.resolve("zone"), Base.MARK + BASE + "\n$INCLUDE part\n");
+    var readOnly = PosixFilePermissions.fromString("r--r--r--");
+    Files.setPosixFilePermissions(part, readOnly);
+    LoadedFiles.of(file).moveTo(zone, BASE, NEXT);
+    assertThat(LoadedFiles.of(file).seen(zone, NEXT).base()).isEqualTo(NEXT);
+
+    Files.delete(part);
+    Files.setPosixFilePermissions(Files.writeString(part, "@ 60 TXT b"), readOnly);
+    assertThat(LoadedFiles.of(file).seen(zone, NEXT).base()).isEqualTo(BASE);
+  }
+
+  @Test
+  void aStoredBaseOfFormat7IsRead() {
+    byte[] row = Cbor.encode(Map.of("serial", 12, "chain", 0x1234L, "copy", 0, "file", 7L));
+
+    assertThat(Cbor.decode(row, Base.class)).isEqualTo(NEXT);
   }
 
   @Test
