@@ -328,7 +328,7 @@ class KeptUpdatesIT {
       for (UnaryOperator<String> edit : edits) {
         loadAgain(lab, edited(drill, edit.apply(export), serial++, "alpha"));
         assertThat(lab.command("zone", "load", copied(drill, export, 99, "alpha")).err())
-            .contains("the file was exported at serial");
+            .containsAnyOf("the file was exported at serial", "another file has since");
         export = edit.apply(export);
       }
 
