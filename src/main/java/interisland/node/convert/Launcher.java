@@ -17,6 +17,8 @@ import java.util.Optional;
 public enum Launcher {
   /** It runs format 6, and passes older data on to the last 0.5 or the last 0.4. */
   LAST_0_6("last-0.6"),
+  /** This program, as a later package has it. */
+  LAST_0_7("last-0.7"),
   NEWEST("the newest program");
 
   /** The headers by which the last 0.4, 0.5 and 0.6 make themselves known in {@code /healthz}. */

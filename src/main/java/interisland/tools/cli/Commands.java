@@ -71,6 +71,7 @@ final class Commands {
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
+          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 

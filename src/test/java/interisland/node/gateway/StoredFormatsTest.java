@@ -61,6 +61,7 @@ class StoredFormatsTest {
     "formats-0.4.0.zip, 2fcf40e03ea8d3f1b38ba3bf7e03ecf31c4d2823f4a49b96dd5a46ceb50b31af",
     "formats-0.5.0.zip, b18efd237eb0a3a971b9e54273e788b79bdd503a55a9fcabc9c4722634c28e2f",
     "formats-0.6.0.zip, 658e8c9109e6e6a536a929787971cb0f48ed0850449f397f44d39d22e84c3fe0",
+    "formats-0.7.0.zip, 20da6ea8a8c248e8feda0c49bae65844eba9b5569420e5b4af79f129440e4eb7",
   })
   void aReleasedSampleNeverChanges(String name, String sha256) {
     assertThat(Samples.FOLDER.resolve(name)).hasDigest("SHA-256", sha256);

@@ -60,7 +60,7 @@ class PackageIT {
       assertThat(interisland(elsewhere, "status", "--dir", folder).out()).contains("0.4.1");
       interisland(elsewhere, "upgrade", "--dir", folder).ok();
       assertThat(interisland(elsewhere, "status", "--dir", folder).out())
-          .contains("0.7.0")
+          .contains("0.7.1")
           .doesNotContain("0.4.1");
     }
     assertThat(elsewhere.resolve("cache")).as("a package builds nothing").doesNotExist();
