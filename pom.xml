@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.interisland</groupId>
   <artifactId>interisland</artifactId>
-  <version>0.7.1</version>
+  <version>0.8.0</version>
   <name>Interisland</name>
   <description>A name gateway for networks whose links are slow and usually down</description>
 

@@ -29,7 +29,7 @@ def upgrade(name):
     use(False)
     run(name)
     assert wait(
-        lambda: get(name, "/v1/status")["version"].startswith("0.7")
+        lambda: get(name, "/v1/status")["version"].startswith("0.8")
         and "left_out" in get(name, "/v1/admin/resume"),
         90,
     )

@@ -29,7 +29,7 @@ def run(*names):
     for name in names:
         NODES[name] = bg(f"{program(name)} node {name}/{name}-1.toml --form", f"{name}.log")
     for name in names:
-        version = {OLD: "0.5", BETWEEN: "0.6", NEW: "0.7"}[program(name)]
+        version = {OLD: "0.5", BETWEEN: "0.6", NEW: "0.8"}[program(name)]
         assert wait(
             lambda: get(name, "/v1/status")["version"] >= version
             and "14" not in look(name, "up.invalid.").codes,

@@ -25,7 +25,7 @@ def launch(*pairs):
                 f"{party.program} node {party.config(ip)}", f"{party.name}-{ip}.log"
             )
     for party, _ in pairs:
-        least = "0.5" if party.program == OLD else "0.7"
+        least = "0.5" if party.program == OLD else "0.8"
         assert wait(
             lambda: all(party.status(ip)["version"] >= least for ip in party.ips) and party.is_up(),
             150,

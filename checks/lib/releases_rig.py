@@ -4,7 +4,7 @@ import subprocess
 
 def prepare_hand_overs(program="bin/interisland"):
     """Gets the programs ready that this checkout hands earlier data to."""
-    for last in ("last-0.4", "last-0.5", "last-0.6"):
+    for last in ("last-0.4", "last-0.5", "last-0.6", "last-0.7"):
         subprocess.run([program, last, "--version"], stdout=subprocess.DEVNULL, check=True)
 
 

@@ -53,7 +53,7 @@ class Mixed(Island):
 
     def switched(self, *numbers, seconds=90):
         return wait(
-            lambda: all(str(self.version(i)).startswith("0.7") for i in numbers)
+            lambda: all(str(self.version(i)).startswith("0.8") for i in numbers)
             and self.well(*numbers, seconds=1),
             seconds,
         )

@@ -372,7 +372,7 @@ if __name__ == "__main__":
     if "RECORD_FOLDER" not in os.environ:
         subprocess.run([PRODUCT, "--help"], stdout=subprocess.DEVNULL, check=True)
         if "switch" in options.faults:
-            for last in ("last-0.4", "last-0.6"):
+            for last in ("last-0.4", "last-0.6", "last-0.7"):
                 subprocess.run([PRODUCT, last, "--help"], stdout=subprocess.DEVNULL, check=True)
         with tempfile.TemporaryDirectory() as folder:
             command = [

@@ -16,7 +16,7 @@ from pool import Job, Pool
 REPORTS = Path("target/checks")
 SHOWN_LINES = 150
 FIRST_RELEASE = "276fc31"
-OTHER_RELEASES = """9793e0a 60910a2 c1116320 185f5fcb 8884921d
+OTHER_RELEASES = """9793e0a 60910a2 c1116320 185f5fcb 8884921d 4e555b16f
     69e18bea0f06f12c5975f91b90828d63a34063fb"""
 
 # Nine JVMs may have to share two cores, which leaves no time for the optimising compiler,

@@ -43,7 +43,7 @@ depot.start(DEPOT)
 assert wait(
     lambda: shore.is_up()
     and depot.is_up()
-    and (RELEASED or all(shore.status(ip)["cluster"]["format"] == 7 for ip in SHORE)),
+    and (RELEASED or all(shore.status(ip)["cluster"]["format"] == 8 for ip in SHORE)),
     180,
 ), "no start"
 time.sleep(15)

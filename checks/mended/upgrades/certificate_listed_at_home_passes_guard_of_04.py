@@ -67,7 +67,7 @@ for i in ALL:
         )
 assert wait(lambda: all("awaits-upgrade" in earth.alarms(i) for i in ALL))
 say(earth.order(1, "upgrade", seconds=40))
-wait(lambda: all(earth.status(i)["version"].startswith("0.7") for i in ALL), 40)
+wait(lambda: all(earth.status(i)["version"].startswith("0.8") for i in ALL), 40)
 right = earth.well(*ALL, seconds=30)
 print(sh("grep -h certificate earth-?.log | tail -n 1"))
 verdict(

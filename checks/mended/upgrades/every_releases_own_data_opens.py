@@ -7,7 +7,7 @@ import shutil
 from lab import *
 from releases_rig import release
 
-RELEASES = ["276fc31", "9793e0a", "60910a2", "c1116320", "185f5fcb", "8884921d"]
+RELEASES = ["276fc31", "9793e0a", "60910a2", "c1116320", "185f5fcb", "8884921d", "4e555b16f"]
 SCENARIO = "[islands.earth]\nnodes=1\nsuffixes=['earth.']\nzones=['{}']\n"
 VERSION = subprocess.check_output([PRODUCT, "--version"], text=True).split()[-1]
 

@@ -35,7 +35,7 @@ must("umount disk3; cp --sparse=always disk3.img before.img; mount -o loop disk3
 package(NEW)
 earth.start(*ALL)
 assert wait(
-    lambda: all(earth.status(i)["version"].startswith("0.7") for i in ALL), 120
+    lambda: all(earth.status(i)["version"].startswith("0.8") for i in ALL), 120
 ) and earth.well(*ALL)
 time.sleep(3)
 earth.kill(C)

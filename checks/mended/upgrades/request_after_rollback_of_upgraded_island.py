@@ -41,7 +41,7 @@ def restart(name, meanwhile="true"):
     must(meanwhile)
     NODES[name] = bg(f"{II} node {name}/{name}-1.toml", f"{name}.log")
     assert wait(
-        lambda: get(name, "/v1/status")["cluster"]["format"] == 7
+        lambda: get(name, "/v1/status")["cluster"]["format"] == 8
         and look(name, name + ".", "SOA").kind == "NOERROR",
         90,
     ), sh(f"tail {name}.log")

@@ -34,7 +34,7 @@ for attempt in range(
     if CONTROL or "has applied" not in said:
         break
 earth.start(1)
-assert wait(lambda: earth.status(1)["version"].startswith("0.7"), 60) and earth.well(1)
+assert wait(lambda: earth.status(1)["version"].startswith("0.8"), 60) and earth.well(1)
 lost = sum(not ask(address(1), name).answer for name in names)
 verdict(
     not lost,

@@ -27,7 +27,7 @@ fleet_rig.II = II
 for name in ("hq", "shop"):
     stop(name)
     NODES[name] = bg(f"{II} node {name}/{name}-1.toml", f"{name}.log")
-    assert wait(lambda: get(name, "/v1/status")["cluster"]["format"] == 7, 90), sh(
+    assert wait(lambda: get(name, "/v1/status")["cluster"]["format"] == 8, 90), sh(
         f"tail {name}.log"
     )
 add_site("depot", more="--suffix depot.fleet.")

@@ -48,7 +48,7 @@ for i in ALL:
     earth.start(i)
     assert i == 3 or earth.well(*ALL), sh("tail earth-?.log")
     print(f"installed on {i}:", show(earth))
-wait(lambda: all(earth.status(i)["version"].startswith("0.7") for i in ALL), 100)
+wait(lambda: all(earth.status(i)["version"].startswith("0.8") for i in ALL), 100)
 right = earth.well(*ALL, seconds=30)
 print(sh("grep -h 'certificate' earth-?.log | tail -n 2"))
 print("held:", right, show(earth))
@@ -58,5 +58,5 @@ for i in ALL:
     open(f"earth/secrets-{i}.toml", "w").write(
         text.replace('trusted = """\n', 'trusted = """\n' + listed)
     )
-switched = wait(lambda: all(earth.status(i)["version"].startswith("0.7") for i in ALL), 100)
+switched = wait(lambda: all(earth.status(i)["version"].startswith("0.8") for i in ALL), 100)
 verdict(right and switched and earth.well(*ALL), f"after the upgrade: {show(earth)}")

@@ -3,11 +3,9 @@ package interisland.node;
 import interisland.base.heap.HeapBudget;
 import interisland.base.udp.Exec;
 import interisland.cluster.folder.PinnedCheckpoint;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.Launcher;
 import interisland.node.gateway.Gateway;
-import interisland.serve.http.StatusRoutes;
 import interisland.zone.NameRoom;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,10 +80,6 @@ final class BorrowedHeap {
   }
 
   private void restart() throws IOException {
-    // By way of a later program, the loan would be spent on that one.
-    (StatusRoutes.PACKAGE_FORMAT > ReplicatedMachine.NEWEST_FORMAT
-            ? Launcher.LAST_0_7
-            : Launcher.NEWEST)
-        .handOver("node", config.file().toString());
+    Launcher.NEWEST.handOver("node", config.file().toString());
   }
 }

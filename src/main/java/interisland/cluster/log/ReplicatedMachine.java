@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What an island's log drives. Every call is on the state loop. */
 public interface ReplicatedMachine {
   /** The one format whose log this version applies, and whose checkpoints it writes. */
-  int NEWEST_FORMAT = 7;
+  int NEWEST_FORMAT = 8;
 
   /** The earliest format whose checkpoints it reads, as in a backup. */
   int OLDEST_FORMAT = 5;

@@ -15,15 +15,19 @@ import java.util.Optional;
 
 /** Runs one of the package's programs, through {@code bin/interisland}. */
 public enum Launcher {
-  /** It runs format 6, and passes older data on to the last 0.5 or the last 0.4. */
+  /** It runs format 6, converts format 4, and passes older data on to the last 0.5 or 0.4. */
   LAST_0_6("last-0.6"),
-  /** This program, as a later package has it. */
+  /** It runs format 7, and passes older data on to the last 0.6. */
   LAST_0_7("last-0.7"),
   NEWEST("the newest program");
 
-  /** The headers by which the last 0.4, 0.5 and 0.6 make themselves known in {@code /healthz}. */
+  /** The headers by which the last 0.4 to 0.7 make themselves known in {@code /healthz}. */
   public static final List<String> EARLIER_HEADERS =
-      List.of("Interisland-Format", "Interisland-Awaits-Format", "Interisland-Runs-Format");
+      List.of(
+          "Interisland-Format",
+          "Interisland-Awaits-Format",
+          "Interisland-Runs-Format",
+          "Interisland-Keeps-Format");
 
   private final String title;
 
@@ -33,7 +37,7 @@ public enum Launcher {
 
   /** The program that runs a checkpoint of format 5 or later. */
   public static Launcher ofFormat(int format) {
-    return format < ReplicatedMachine.NEWEST_FORMAT ? LAST_0_6 : NEWEST;
+    return format < ReplicatedMachine.NEWEST_FORMAT ? LAST_0_7 : NEWEST;
   }
 
   /** The earlier program that runs a data folder, if this one does not. */
@@ -44,7 +48,7 @@ public enum Launcher {
   }
 
   /**
-   * The same for a node. This program refills a folder of format 5 or 6 that is known to be old.
+   * The same for a node. This program refills a folder of format 5 to 7 that is known to be old.
    */
   public static Optional<Launcher> earlierRunnerOf(Path data) {
     return earlierOwnerOf(data).filter(_ -> LastRelease.owns(data) || !DataFolder.isRefuted(data));

@@ -2,29 +2,29 @@
 ///
 /// # Versions
 ///
-/// This program knows one stored *format*, 7, and one set of rules for commands. The package also
-/// has the last programs of 0.6, 0.5 and 0.4, which run format 6, format 5, and formats 1 to 4.
-/// This program hands all older data to the last 0.6, which passes on what is older still. An old
-/// log is never applied under new rules: members hold checkpoints at different positions, so they
-/// would end in different states. `/v1/status` shows `cluster.format`.
+/// This program knows one stored *format*, 8, and one set of rules for commands. The package also
+/// has the last programs of 0.7, 0.6, 0.5 and 0.4, which run formats 7, 6, 5, and 1 to 4. This
+/// program hands older data to the last 0.7, which passes on what is older still. An old log is
+/// never applied under new rules: members hold checkpoints at different positions, so they would
+/// end in different states. `/v1/status` shows `cluster.format`.
 ///
-/// - Has the file `format-5`, and a checkpoint that holds the file `format-7`: this program.
-/// - Has the file `format-5`, and another checkpoint: the last 0.6 if the checkpoint holds
-///   `format-6`, and otherwise the last 0.5. So do `vouch` and `skip`. In a `salvage`, each program
-///   applies its own part of the log. This program starts on such a folder if it is known to be
-///   old.
+/// - Has the file `format-5`, and a checkpoint that holds the file `format-8`: this program.
+/// - Has the file `format-5`, and another checkpoint: the last 0.7 or 0.6 if the checkpoint holds
+///   `format-7` or `format-6`, and otherwise the last 0.5. So do `vouch` and `skip`. In a
+///   `salvage`, each program applies its own part of the log. This program starts on such a folder
+///   if it is known to be old.
 /// - Has state, and no `format-5`: the last 0.4. So do `vouch`, `skip` and `salvage`.
 /// - Is an empty gateway's: whichever program its peers run. It asks them, in a message that both
 ///   understand.
 /// - Is an empty relay's: this program.
 ///
-/// # From formats 5 and 6
+/// # From formats 5 to 7
 ///
 /// 1. Each member that has joined tells the others which format it runs, and which it is ready for.
 ///    It is not ready while it hears a peer whose certificate this program would refuse.
 /// 2. Once all voters are ready, and no replacement is being added, the leader logs a *switch*.
 ///    That entry ends every session, so no command of the old program is applied after it.
-/// 3. A member applies nothing after the switch. It writes a checkpoint of format 7, and goes on
+/// 3. A member applies nothing after the switch. It writes a checkpoint of format 8, and goes on
 ///    voting and answering lookups.
 /// 4. The members start this program in the order of the voters. Each waits until the earlier ones
 ///    have joined, or 30 s for each that has not, and 8 s if that one is silent.
@@ -32,7 +32,7 @@
 /// If an earlier program is offered a refill of a later format, it marks its folder as old, and
 /// leaves the refill to this program. A gateway that opens a checkpoint of another format, at a
 /// start or after a refill, starts that format's program. The log, the votes and the links carry
-/// on, and rows need no conversion. So this program restores a backup of 0.5 or 0.6 itself.
+/// on, and rows need no conversion. So this program restores a backup of 0.5 to 0.7 itself.
 ///
 /// # From formats 1 to 4
 ///

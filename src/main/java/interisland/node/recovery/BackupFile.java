@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * checkpoint's manifest.
  */
 public final class BackupFile {
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   /** The format of an archive around a checkpoint of version 0.4 or earlier. */
   private static final int OLD_FORMAT = 1;

@@ -6,7 +6,6 @@ import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.log.Member;
-import interisland.cluster.log.ReplicatedMachine;
 import interisland.cluster.member.Founding;
 import interisland.cluster.member.Salvage;
 import interisland.dns.Name;
@@ -185,11 +184,6 @@ public final class StoppedNode implements AutoCloseable {
 
   /** Makes this node the only member of a new cluster. */
   public Renewal carryOn(Restoration.Salvaged salvaged, Choices choices) {
-    if (Checkpoint.read(salvaged.checkpoint()).format() > ReplicatedMachine.NEWEST_FORMAT) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          "this island has switched to a later version, and only that one can salvage all of its log");
-    }
     boolean damaged = salvaged.logDamaged();
     if (damaged) {
       choices.requireLeap("the serials that the preview shows", false);

@@ -33,9 +33,6 @@ public final class StatusRoutes implements RouteGroup {
   /** The launcher names a later format if it has that one's program too. */
   public static final int PACKAGE_FORMAT = Integer.getInteger("interisland.format", NEWEST_FORMAT);
 
-  /** The header by which this program makes itself known, if its package has a later one. */
-  public static final String KEEPS_FORMAT = "Interisland-Keeps-Format";
-
   /** Zones beyond this many have no series of their own; those nearest their bounds come first. */
   public static final int MAX_ZONE_SERIES = 1000;
 
@@ -97,9 +94,6 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private void health(Call call) throws IOException {
-    if (PACKAGE_FORMAT > NEWEST_FORMAT) {
-      call.setHeader(KEEPS_FORMAT, Integer.toString(NEWEST_FORMAT));
-    }
     extras.requireDuty();
     if (!views.mayAnswer()) {
       throw new Refusal(Refusal.Reason.UNAVAILABLE, "this node cannot prove that it is current");

@@ -71,7 +71,6 @@ final class Commands {
           AcceptClocksCommand.class,
           LabCommand.class,
           CommandLine.HelpCommand.class,
-          ReplayCommand.class,
           EmulatorCommand.class,
           RehearseCommand.class);
 

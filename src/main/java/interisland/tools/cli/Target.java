@@ -139,7 +139,7 @@ final class Target {
     try {
       List<ApiClient> clients = isWholeLab() ? islands() : List.of(anonymous());
       return clients.stream().allMatch(Target::runsEarlierProgram)
-          ? Optional.of(Launcher.LAST_0_6)
+          ? Optional.of(Launcher.LAST_0_7)
           : Optional.empty();
     } catch (IOException | UncheckedIOException | Refusal | MalformedException _) {
       return Optional.empty();

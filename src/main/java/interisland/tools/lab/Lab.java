@@ -252,7 +252,7 @@ public final class Lab {
     return manifest;
   }
 
-  private LabProcess process(String name) throws IOException {
+  LabProcess process(String name) throws IOException {
     List<LabProcess> all = processes();
     return all.stream()
         .filter(process -> process.name().equals(name))

@@ -50,6 +50,7 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
     Release.LAST.require();
     Release.LAST_OF_5.require();
     Release.LAST_OF_6.require();
+    Release.LAST_OF_7.require();
     RunningLab lab =
         LastRelease.owns(stored.resolve("data"))
             ? RunningLab.upUnswitched(name, FormatFixture.SCENARIO)
@@ -116,9 +117,9 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
     lab.close();
   }
 
-  /** An island of 0.5 or 0.6 does, and its port is closed while it restarts. */
+  /** An island of 0.5 or later does, and its port is closed while it restarts. */
   private static boolean switchesUnasked(Path sample) {
-    return sample.getFileName().toString().matches("formats-0\\.[56]\\..*");
+    return sample.getFileName().toString().matches("formats-0\\.[567]\\..*");
   }
 
   static void awaitUnaskedSwitch(Path sample, RunningLab lab, String island) throws IOException {
@@ -132,7 +133,7 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
                           .body()
                           .path("version")
                           .asString())
-                  .matches("0\\.7\\..*"));
+                  .matches("0\\.8\\..*"));
       lab.awaitAnswering(island + "-1");
     }
   }

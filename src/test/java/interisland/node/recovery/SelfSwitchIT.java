@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An island of a release that switches with no order takes this package, before its neighbour. */
 abstract class SelfSwitchIT {
-  private final Release release;
+  final Release release;
 
   SelfSwitchIT(Release release) {
     this.release = release;
@@ -184,9 +184,10 @@ abstract class SelfSwitchIT {
   }
 
   static Drill released(Release release, String name, int size) throws IOException {
-    Release.LAST_OF_6.require();
+    Release.LAST_OF_7.require();
     Shell.interisland("last-0.5", "--version").ok();
     Shell.interisland("last-0.6", "--version").ok();
+    Shell.interisland("last-0.7", "--version").ok();
     String lab = name + "-from-format-" + release.format();
     Drill drill = new Drill(RunningLab.upWith(release.launcher(), lab, Drill.pair(size, 1)));
     drill.await("earth-1", "absent.tharsis.", "nxdomain");

@@ -28,7 +28,7 @@ class SwitchedMembersIT {
       Path backup = drill.file("backup");
       drill.lab().command("backup", backup).ok();
       assertThat(BackupFile.check(backup).isFromBeforeSwitch()).isTrue();
-      assertThat(drill.lab().command("status", "--version").ok()).contains("0.7");
+      assertThat(drill.lab().command("status", "--version").ok()).contains("0.8");
       drill.kill("earth-2");
       assertThat(Shell.interisland("form", drill.config("earth-2")).ok())
           .contains("Nothing was changed");

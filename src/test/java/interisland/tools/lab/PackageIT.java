@@ -30,6 +30,7 @@ class PackageIT {
     assertThat(elsewhere.resolve("lib/last-0.4/node.aot")).exists();
     assertThat(elsewhere.resolve("lib/last-0.5/node.aot")).exists();
     assertThat(elsewhere.resolve("lib/last-0.6/node.aot")).exists();
+    assertThat(elsewhere.resolve("lib/last-0.7/node.aot")).exists();
     assertThat(elsewhere.resolve("lib/start.log"))
         .as("version 0.1 would take it to mean that the cache is its own")
         .doesNotExist();
@@ -60,7 +61,7 @@ class PackageIT {
       assertThat(interisland(elsewhere, "status", "--dir", folder).out()).contains("0.4.1");
       interisland(elsewhere, "upgrade", "--dir", folder).ok();
       assertThat(interisland(elsewhere, "status", "--dir", folder).out())
-          .contains("0.7.1")
+          .contains("0.8.0")
           .doesNotContain("0.4.1");
     }
     assertThat(elsewhere.resolve("cache")).as("a package builds nothing").doesNotExist();

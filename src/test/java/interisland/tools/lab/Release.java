@@ -12,12 +12,14 @@ public enum Release {
   FORMAT_4("c1116320", 4),
   FORMAT_5("185f5fcb", 5),
   FORMAT_6("8884921d", 6),
+  FORMAT_7("4e555b16f", 7),
   /** The one that this version hands data of formats 1 to 4 to. */
   LAST("last-0.4", 4),
   /** The last 0.4 as the package of 0.5.0 had it. */
   LAST_IN_FORMAT_5("69e18bea0f06f12c5975f91b90828d63a34063fb", 4),
   LAST_OF_5("last-0.5", 5),
-  LAST_OF_6("last-0.6", 6);
+  LAST_OF_6("last-0.6", 6),
+  LAST_OF_7("last-0.7", 7);
 
   private final String commit;
   private final int format;

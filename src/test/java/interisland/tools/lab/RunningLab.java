@@ -161,12 +161,24 @@ public final class RunningLab implements AutoCloseable {
   public void awaitAnswering(String... nodes) throws IOException {
     for (String node : nodes) {
       URI health = URI.create(endpoints().node(node).http() + "/healthz");
-      eventually(
-          () ->
-              assertThat(endpoints().clientOf(List.of()).isReady(health))
-                  .as("%s answers", node)
-                  .isTrue());
+      LabProcess process = lab.process(node);
+      Throwable late =
+          catchThrowable(
+              () ->
+                  eventually(
+                      () -> assertThat(process.running().isEmpty() || isReady(health)).isTrue()));
+      if (process.running().isEmpty()) {
+        throw new AssertionError(process.explain("has ended"));
+      } else if (late != null) {
+        Shell.Result reply = curl(node, "/healthz");
+        throw new AssertionError(
+            process.explain("does not answer: " + reply.status() + " " + reply.out()), late);
+      }
     }
+  }
+
+  private boolean isReady(URI health) throws IOException {
+    return endpoints().clientOf(List.of()).isReady(health);
   }
 
   /** Resumes every suffix of a restored island. */

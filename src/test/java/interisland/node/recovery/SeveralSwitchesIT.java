@@ -17,21 +17,23 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * An island goes from 0.5.0 to 0.6.0 and then to this version, so its folders have three formats.
+ * An island goes from 0.5.0 by 0.6.0 and 0.7.0 to this version, so its folders have four formats.
  */
-class TwoSwitchesIT {
+class SeveralSwitchesIT {
   private static final String EARTH = "earth-1";
   private static final List<String> NODES = List.of(EARTH, "earth-2", "earth-3");
-  private static final List<String> SAVED = List.of("in5.earth.", "in6.earth.", "in7.earth.");
+  private static final List<String> SAVED =
+      List.of("in5.earth.", "in6.earth.", "in7.earth.", "in8.earth.");
 
   @Test
-  void aSalvageHasEachOfThreeProgramsApplyItsPartOfTheLog() throws Exception {
+  void aSalvageHasEachOfFourProgramsApplyItsPartOfTheLog() throws Exception {
     try (Drill drill = SelfSwitchIT.released(Release.FORMAT_5, "two-switches-salvage", 1)) {
-      long serial = switchTwiceFromOneCheckpoint(drill);
+      long serial = switchThriceFromOneCheckpoint(drill);
 
       Shell.interisland("salvage", drill.config(EARTH), "--accept-loss").ok();
 
-      assertThat(resume(drill)).contains("*.crew5.earth.", "*.crew6.earth.", "*.crew7.earth.");
+      assertThat(resume(drill))
+          .contains("*.crew5.earth.", "*.crew6.earth.", "*.crew7.earth.", "*.crew8.earth.");
       SAVED.forEach(name -> drill.await(EARTH, name, "ok"));
       assertThat(drill.lookUp(EARTH, "ns.earth.").path("serial").asLong()).isGreaterThan(serial);
     }
@@ -42,22 +44,24 @@ class TwoSwitchesIT {
     try (Drill drill = SelfSwitchIT.released(Release.FORMAT_5, "two-switches-restore", 1)) {
       Path backup = drill.file("earth.backup");
       drill.lab().command("backup", backup, "--island=earth").ok();
-      long serial = switchTwiceFromOneCheckpoint(drill);
+      long serial = switchThriceFromOneCheckpoint(drill);
 
       Shell.interisland("restore", backup, drill.config(EARTH), "--replace").ok();
 
-      assertThat(resume(drill)).contains("*.crew5.earth.", "*.crew6.earth.", "*.crew7.earth.");
+      assertThat(resume(drill))
+          .contains("*.crew5.earth.", "*.crew6.earth.", "*.crew7.earth.", "*.crew8.earth.");
       drill.await(EARTH, "ns.earth.", "ok");
       assertThat(drill.lookUp(EARTH, "ns.earth.").path("serial").asLong()).isGreaterThan(serial);
     }
   }
 
-  /** Earth-1 keeps the package of 0.6.0 until the end, so the island waits in format 6. */
+  /** Earth-1 keeps each earlier package for a while, so the island waits in that format. */
   @Test
   void emptyAndOldFoldersComeToRunTheirIslandsProgram() throws Exception {
     try (Drill drill = SelfSwitchIT.released(Release.FORMAT_5, "two-switches-members", 3)) {
       Path of5 = drill.file("of-5");
       Path of6 = drill.file("of-6");
+      Path of7 = drill.file("of-7");
       drill.kill("earth-3");
       Folders.copy(drill.data("earth-3"), of5);
       install(drill, Release.FORMAT_6.launcher(), 6, NODES);
@@ -68,10 +72,18 @@ class TwoSwitchesIT {
       Folders.copy(drill.data("earth-3"), of6);
       comeBack(drill, of6, "of6-in6.earth.", 6);
 
+      install(drill, Release.FORMAT_7.launcher(), 7, NODES);
+      comeBack(drill, null, "empty-in7.earth.", 7);
+      comeBack(drill, of5, "of5-in7.earth.", 7);
+      comeBack(drill, of6, "of6-in7.earth.", 7);
+      drill.kill("earth-3");
+      Folders.copy(drill.data("earth-3"), of7);
+
       install(drill, Shell.LAUNCHER, NEWEST_FORMAT, NODES);
-      comeBack(drill, null, "empty-in7.earth.", NEWEST_FORMAT);
-      comeBack(drill, of5, "of5-in7.earth.", NEWEST_FORMAT);
-      comeBack(drill, of6, "of6-in7.earth.", NEWEST_FORMAT);
+      comeBack(drill, null, "empty-in8.earth.", NEWEST_FORMAT);
+      comeBack(drill, of5, "of5-in8.earth.", NEWEST_FORMAT);
+      comeBack(drill, of6, "of6-in8.earth.", NEWEST_FORMAT);
+      comeBack(drill, of7, "of7-in8.earth.", NEWEST_FORMAT);
     }
   }
 
@@ -92,7 +104,7 @@ class TwoSwitchesIT {
    * Leaves the gateway stopped, as a member would be that saved the whole log and wrote no
    * checkpoint after 0.5. Returns the last serial.
    */
-  private static long switchTwiceFromOneCheckpoint(Drill drill) throws Exception {
+  private static long switchThriceFromOneCheckpoint(Drill drill) throws Exception {
     Path lagging = drill.file("lagging");
     drill.kill("tharsis-1");
     change(drill, 5);
@@ -104,8 +116,13 @@ class TwoSwitchesIT {
     drill.kill(EARTH);
     appendNewEntries(drill.data(EARTH), lagging);
 
+    install(drill, Release.FORMAT_7.launcher(), 7, List.of(EARTH));
+    change(drill, 7);
+    drill.kill(EARTH);
+    appendNewEntries(drill.data(EARTH), lagging);
+
     install(drill, Shell.LAUNCHER, NEWEST_FORMAT, List.of(EARTH));
-    long serial = change(drill, 7);
+    long serial = change(drill, 8);
     drill.kill(EARTH);
     appendNewEntries(drill.data(EARTH), lagging);
 
