@@ -157,6 +157,9 @@ public final class Link {
     this.transmitter = new Transmitter(context, node, envelopes, caps, this::reportProgress);
     this.probes = new Probes(context, node, custody, keeper, caps, transmitter);
     this.choice = new LinkChoice(topology, node.clock(), node.alarms(), probes);
+    node.wire()
+        .numberWith(
+            party -> Optional.of(party).filter(this.topology::has).map(this.topology::number));
     node.wire().greetWith(party -> transmitter.forConnection(party, new Frame.Probe(false)));
     node.wire()
         .challengeWith(

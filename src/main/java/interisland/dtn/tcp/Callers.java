@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +100,8 @@ final class Callers {
     those(kind -> kind.party.equals(party)).forEach(Session::close);
   }
 
-  void closeAll() {
-    kinds.keySet().forEach(Session::close);
+  Set<Session> all() {
+    return kinds.keySet();
   }
 
   private void place(Session session, Kind kind, int most) {

@@ -75,6 +75,13 @@ final class Connections {
   private Failure dialOnce(TcpAddress address, Consumer<Session> begun)
       throws InterruptedException {
     Session session = session(address, new Socket(), address.socket().getHostString(), true);
+    Failure ended = serveDialled(address, session, begun);
+    String refusal = session.refusal;
+    return refusal == null ? ended : new Failure(refusal, true);
+  }
+
+  private Failure serveDialled(TcpAddress address, Session session, Consumer<Session> begun)
+      throws InterruptedException {
     try {
       session.socket.connect(address.socket(), CONNECT_MS);
       session.run(() -> begun.accept(session), bundle -> events.received(session, bundle));

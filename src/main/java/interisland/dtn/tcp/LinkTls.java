@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import interisland.base.codec.CertifiedKeys;
 import interisland.base.health.Refusal;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,14 +13,13 @@ import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +28,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS for TCPCL (RFC 9174, 4.4), in which both ends show a certificate. It is off by default, since
@@ -40,13 +39,12 @@ import javax.net.ssl.X509TrustManager;
  * @param required whether a peer that offers no TLS is refused. It is off by default, since bundles
  *     are sealed anyway. Turn it on to hide their headers, or to keep strangers off the port
  */
-public record LinkTls(SSLContext context, List<Path> files, boolean required) {
+public record LinkTls(
+    SSLContext context, X509TrustManager trust, List<Path> files, boolean required) {
   /** What a session's records and handshake may hold of the heap. */
   static final int HEAP_BYTES = 64 << 10;
 
-  private static final int OTHER_NAME = 0;
-  private static final int IP_ADDRESS = 7;
-  private static final String BUNDLE_EID = "1.3.6.1.5.5.7.8.11";
+  static final String NONE_OFFERED = "it offers no TLS, which [link_tls] requires";
 
   public static LinkTls read(Path certificate, Path key, Path trusted, boolean required) {
     try {
@@ -55,12 +53,13 @@ public record LinkTls(SSLContext context, List<Path> files, boolean required) {
               .map(each -> new TrustAnchor((X509Certificate) each, null))
               .collect(Collectors.toSet());
       Certificate[] chain = CertifiedKeys.certificates(Files.readAllBytes(certificate));
+      Trust trust = new Trust(anchors);
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(
           CertifiedKeys.managers(Files.readString(key, ISO_8859_1), chain),
-          new TrustManager[] {new Trust(anchors)},
+          new TrustManager[] {trust},
           null);
-      return new LinkTls(context, List.of(certificate, key, trusted), required);
+      return new LinkTls(context, trust, List.of(certificate, key, trusted), required);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw Refusal.invalid("its certificates or its key cannot be used: " + e);
     }
@@ -81,39 +80,17 @@ public record LinkTls(SSLContext context, List<Path> files, boolean required) {
     return secure;
   }
 
-  /**
-   * Whether the peer's certificate allows its node ID. One that names no node must allow the
-   * address that was dialled, if it names any. A caller's address may be a NAT's.
-   */
-  static boolean fits(SSLSocket secure, String nodeId) throws SSLPeerUnverifiedException {
-    List<List<?>> names;
-    try {
-      var own = (X509Certificate) secure.getSession().getPeerCertificates()[0];
-      names =
-          List.copyOf(
-              Objects.requireNonNullElse(own.getSubjectAlternativeNames(), List.<List<?>>of()));
-    } catch (CertificateParsingException _) {
-      return false;
+  /** Why a session with this TLS, or with none, would be refused if it began now. */
+  Optional<String> fault(@Nullable SSLSocket secure) {
+    if (secure == null) {
+      return required ? Optional.of(NONE_OFFERED) : Optional.empty();
     }
-    List<?> nodes =
-        names.stream()
-            .filter(
-                name ->
-                    name.getFirst().equals(OTHER_NAME)
-                        && name.size() > 3
-                        && name.get(2).equals(BUNDLE_EID))
-            .map(name -> name.get(3))
-            .toList();
-    List<InetAddress> addresses =
-        names.stream()
-            .filter(name -> name.getFirst().equals(IP_ADDRESS))
-            .map(name -> InetAddress.ofLiteral((String) name.get(1)))
-            .toList();
-    return nodes.isEmpty()
-        ? !secure.getUseClientMode()
-            || addresses.isEmpty()
-            || addresses.contains(secure.getInetAddress())
-        : nodes.contains(nodeId);
+    try {
+      trust.checkClientTrusted(PeerCertificate.chain(secure), "");
+      return Optional.empty();
+    } catch (CertificateException | SSLPeerUnverifiedException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Java's own would refuse a certificate whose only purpose is bundle security. */
@@ -122,6 +99,7 @@ public record LinkTls(SSLContext context, List<Path> files, boolean required) {
     public void checkClientTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
       chain[0].checkValidity();
+      PeerCertificate.requireForLinks(chain[0]);
       X509CertSelector own = new X509CertSelector();
       own.setCertificate(chain[0]);
       try {

@@ -51,6 +51,9 @@ abstract sealed class Session permits StcpSession, TcpclSession {
   /** What lies over the socket, once the handshake has turned TLS on. */
   volatile @Nullable SSLSocket secure;
 
+  /** Why this end has refused a session that had begun. */
+  volatile @Nullable String refusal;
+
   Session(Socket socket, String address, HeapBudget.Pool pool) {
     this.socket = socket;
     this.address = address;
@@ -85,6 +88,11 @@ abstract sealed class Session permits StcpSession, TcpclSession {
 
   /** Whether the peer says that it is this node, and takes bundles here. Nothing proves it. */
   abstract boolean claimsToBe(long node);
+
+  /** Whether the peer's certificate numbers it as another node. */
+  boolean isCertifiedAsOtherThan(long node) {
+    return false;
+  }
 
   /** Serves a connected socket until the session ends, and then closes it. */
   final void run(Runnable begun, Consumer<byte[]> bundles)
@@ -136,6 +144,11 @@ abstract sealed class Session permits StcpSession, TcpclSession {
   final void release() {
     close();
     account.close();
+  }
+
+  final void refuse(String why) {
+    refusal = why;
+    close();
   }
 
   final void close() {

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Carries bundles over TCP to the neighbours that a config names for it, and leaves the others to
@@ -75,6 +76,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   private final Semaphore waiting = new Semaphore(MAX_WAITING);
   private final Semaphore strangersWaiting = new Semaphore(MAX_STRANGERS_WAITING, true);
   private volatile Receiver link = (_, _) -> Optional.empty();
+  private volatile Function<String, Optional<Long>> numbers = _ -> Optional.empty();
   private volatile Function<String, List<byte[]>> greeting = _ -> List.of();
   private volatile BiFunction<String, Challenge, List<byte[]>> challenges = (_, _) -> List.of();
 
@@ -110,14 +112,17 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   /** Takes on {@link TcpLinks#tls}. Any thread may call. */
   public void secureWith(Optional<LinkTls> tls) {
     connections.tls = tls.orElse(null);
-    if (tls.filter(LinkTls::required).isPresent()) {
-      loop.execute(
-          () ->
-              peers.values().stream()
-                  .flatMap(peer -> peer.sessions.stream())
-                  .filter(session -> session.secure == null)
-                  .forEach(Session::close));
-    }
+    loop.execute(
+        () -> {
+          peers.values().forEach(peer -> peer.sessions.forEach(this::refuseIfUntrusted));
+          callers.all().forEach(this::refuseIfUntrusted);
+        });
+  }
+
+  private void refuseIfUntrusted(Session session) {
+    Optional.ofNullable(connections.tls)
+        .flatMap(tls -> tls.fault(session.secure))
+        .ifPresent(session::refuse);
   }
 
   /** Takes on {@link TcpLinks#neighbours}. Any thread may call. */
@@ -142,7 +147,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
       listener.close();
     }
     use(Map.of());
-    loop.execute(callers::closeAll);
+    loop.execute(() -> callers.all().forEach(Session::close));
   }
 
   @Override
@@ -169,7 +174,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   public void answer(String party, byte[] bundle) {
     Peer peer = peers.get(party);
     if (peer != null) {
-      peer.sessions.forEach(session -> session.send(bundle));
+      sessionsOf(party).forEach(session -> session.send(bundle));
     } else {
       datagrams.answer(party, bundle);
     }
@@ -277,6 +282,11 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   @Override
+  public void numberWith(Function<String, Optional<Long>> nodeNumbers) {
+    numbers = nodeNumbers;
+  }
+
+  @Override
   public void greetWith(Function<String, List<byte[]>> bundles) {
     greeting = bundles;
   }
@@ -287,8 +297,22 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   private Optional<Session> firstSession(String party) {
-    return Optional.ofNullable(peers.get(party))
-        .flatMap(peer -> peer.sessions.stream().filter(Session::isOpen).findFirst());
+    return sessionsOf(party).findFirst();
+  }
+
+  private Stream<Session> sessionsOf(String party) {
+    return Stream.ofNullable(peers.get(party))
+        .flatMap(peer -> peer.sessions.stream())
+        .filter(session -> leadsTo(party, session));
+  }
+
+  /** It is asked at each use, since a party's number may be learnt after its session began. */
+  private boolean leadsTo(String party, Session session) {
+    numbers
+        .apply(party)
+        .filter(session::isCertifiedAsOtherThan)
+        .ifPresent(number -> session.refuse("its certificate is not that of node " + number));
+    return session.isOpen();
   }
 
   private Peer dial(String party, List<TcpAddress> addresses) {
@@ -323,6 +347,10 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   private void add(String party, Peer peer, Session session) {
+    refuseIfUntrusted(session); // the config may have changed during its handshake
+    if (!leadsTo(party, session)) {
+      return;
+    }
     peer.sessions.add(session);
     putDoubtedLast(peer);
     peer.failures = 0;
@@ -333,7 +361,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
    * Either end may not have the other's key yet, so a greeting is repeated until it is answered.
    */
   private void greet(String party, Session session, long pauseMs) {
-    if (unanswered.contains(session)) {
+    if (unanswered.contains(session) && leadsTo(party, session)) {
       greeting.apply(party).forEach(session::send);
       loop.schedule(pauseMs, () -> greet(party, session, longer(pauseMs)));
     }

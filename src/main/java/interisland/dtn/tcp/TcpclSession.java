@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -68,7 +70,9 @@ final class TcpclSession extends Session {
   private static final int LEAST_BUNDLE_BYTES = 1500;
 
   private static final int MAX_ITEMS_BYTES = 65_536;
-  private static final int KEPT_ID_BYTES = 64;
+
+  /** Enough of a node's ID to tell it from any neighbour's. */
+  private static final int KEPT_ID_LENGTH = 64;
 
   /**
    * What a list of extension items asks for.
@@ -103,6 +107,7 @@ final class TcpclSession extends Session {
 
   // The handshake sets these before another thread can see the session.
   private String peerId = "";
+  private List<String> certified = List.of();
   private long keepaliveSeconds;
   private int segmentBytes;
   private int largestBundle;
@@ -161,14 +166,19 @@ final class TcpclSession extends Session {
       secure = over;
       in = new DataInputStream(new BufferedInputStream(over.getInputStream()));
     } else if (tls != null && tls.required()) {
-      throw refusal(TERM_CONTACT_FAILURE, "it offers no TLS, which [link_tls] requires");
+      throw refusal(TERM_CONTACT_FAILURE, LinkTls.NONE_OFFERED);
     }
     if (dialled) {
       writeNow(init());
     }
-    readInit(in);
-    if (over != null && !LinkTls.fits(over, peerId)) {
-      throw refusal(TERM_CONTACT_FAILURE, "its certificate is for another node or address");
+    String claim = readInit(in);
+    peerId = claim.substring(0, Math.min(claim.length(), KEPT_ID_LENGTH));
+    if (over != null) {
+      Optional<List<String>> nodes = PeerCertificate.nodes(over, claim);
+      if (nodes.isEmpty()) {
+        throw refusal(TERM_CONTACT_FAILURE, "its certificate is for another node or address");
+      }
+      certified = nodes.get();
     }
     if (!dialled) {
       writeNow(init());
@@ -189,7 +199,8 @@ final class TcpclSession extends Session {
         .u32(0);
   }
 
-  private void readInit(DataInputStream in) throws IOException {
+  /** Gives the node ID that the peer claims. */
+  private String readInit(DataInputStream in) throws IOException {
     int type = in.readUnsignedByte();
     if (type == SESS_TERM) {
       int reason = in.readUnsignedShort() & 0xff;
@@ -202,18 +213,13 @@ final class TcpclSession extends Session {
     keepaliveSeconds = Math.min(KEEPALIVE.toSeconds(), in.readUnsignedShort());
     segmentBytes = atMost(SEGMENT_BYTES, in.readLong());
     largestBundle = atMost(MAX_BUNDLE_BYTES, in.readLong());
-    peerId = readId(in);
+    byte[] id = bytes(in, in.readUnsignedShort(), MAX_ITEMS_BYTES);
     if (items(in).anyCritical) {
       throw refusal(TERM_CONTACT_FAILURE, "it requires an extension of TCPCL");
     } else if (segmentBytes < LEAST_SEGMENT_BYTES || largestBundle < LEAST_BUNDLE_BYTES) {
       throw refusal(TERM_CONTACT_FAILURE, "its largest segment or bundle is too small");
     }
-  }
-
-  /** Gives only as much of a node's ID as tells it from any neighbour's. */
-  private String readId(DataInputStream in) throws IOException {
-    byte[] id = bytes(in, in.readUnsignedShort(), MAX_ITEMS_BYTES);
-    return new String(id, 0, Math.min(id.length, KEPT_ID_BYTES), UTF_8);
+    return new String(id, UTF_8).toLowerCase(Locale.ROOT);
   }
 
   @Override
@@ -370,6 +376,11 @@ final class TcpclSession extends Session {
   @Override
   boolean claimsToBe(long node) {
     return peerId.equals(nodeId(node));
+  }
+
+  @Override
+  boolean isCertifiedAsOtherThan(long node) {
+    return !certified.isEmpty() && !certified.contains(nodeId(node));
   }
 
   private static int atMost(int limit, long unsigned) {

@@ -14,12 +14,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The peer's TLS is OpenSSL's, and its certificates have the profile of RFC 9174. */
 class TcpclTlsTest {
@@ -70,6 +72,11 @@ class TcpclTlsTest {
             signed peer -addext $node:2.0 -addext extendedKeyUsage=1.3.6.1.5.5.7.3.35
             signed other -addext $node:3.0
             signed elsewhere -addext subjectAltName=IP:192.0.2.1
+            signed mail -addext extendedKeyUsage=emailProtection
+            signed sealing -addext keyUsage=keyAgreement
+            signed server -addext extendedKeyUsage=serverAuth
+            signed service -addext "${node%ipn}dtn://orbiter/telemetry,IP:127.0.0.1"
+            signed capitals -addext ${node%ipn}IPN:2.0
             """,
             folder)
         .ok();
@@ -88,7 +95,13 @@ class TcpclTlsTest {
     "dials, stranger, refused",
     "dials, none, refused",
     "listens, stranger, refused",
-    "listens, elsewhere, refused"
+    "listens, elsewhere, refused",
+    "listens, mail, refused",
+    "dials, mail, refused",
+    "listens, sealing, refused",
+    "listens, server, acknowledged",
+    "listens, service, acknowledged",
+    "listens, capitals, acknowledged"
   })
   void onlyATrustedCertificateOfThatPeerIsTaken(String role, String name, String outcome) {
     secure(false);
@@ -150,6 +163,50 @@ class TcpclTlsTest {
         () ->
             assertThat(rig.alarms.active().toString())
                 .contains("cannot-send", "its certificate is for another node or address"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionWithAnotherNodeThanTheOneDialledCarriesNothing(boolean numberComesLate)
+      throws IOException {
+    Map<String, Long> numbers = new ConcurrentHashMap<>();
+    rig.layer.numberWith(party -> Optional.ofNullable(numbers.get(party)));
+    if (!numberComesLate) {
+      numbers.put(TcpRig.PEER, 7L);
+    }
+    TcpRig.End peer = answerAsNodeTwo();
+    if (numberComesLate) {
+      rig.await(Carrier.CONNECTED);
+      numbers.put(TcpRig.PEER, 7L);
+    }
+    rig.loop.execute(() -> rig.layer.send(TcpRig.PEER, TcpRig.bundle(4, 10)));
+
+    eventually(() -> assertThat(rig.alarms.active().toString()).contains("not that of node 7"));
+    peer.isClosed();
+  }
+
+  @Test
+  void aSessionEndsOnceItsAuthorityIsNoLongerTrusted() throws IOException {
+    TcpRig.End peer = answerAsNodeTwo();
+    rig.await(Carrier.CONNECTED);
+    secure(true);
+    rig.await(Carrier.CONNECTED);
+
+    Path own = folder.resolve("ours.pem");
+    rig.layer.secureWith(
+        Optional.of(
+            LinkTls.read(own, folder.resolve("ours.key"), folder.resolve("stranger.pem"), true)));
+
+    eventually(() -> assertThat(rig.alarms.active().toString()).contains("[link_tls] trusted"));
+    peer.isClosed();
+  }
+
+  private TcpRig.End answerAsNodeTwo() throws IOException {
+    secure(true);
+    TcpRig.End plain = rig.beDialled().hear("64746e210401").say("64746e210401");
+    return new TcpRig.End(tls("peer", false).shakeHands(plain.socket, false))
+        .hear(TcpRig.OUR_INIT)
+        .say(TcpRig.IONS_INIT);
   }
 
   private void secure(boolean required) {

@@ -137,6 +137,11 @@ public interface ConvergenceLayer {
     return 0;
   }
 
+  /**
+   * Takes the source of the parties' node numbers, which the link loop asks. Any thread may call.
+   */
+  default void numberWith(Function<String, Optional<Long>> nodeNumbers) {}
+
   /** Takes the maker of the bundles that show a party who has dialled it. Any thread may call. */
   default void greetWith(Function<String, List<byte[]>> bundles) {}
 
