@@ -30,10 +30,10 @@ final class NameList {
   private static final Pattern COMMENT =
       Pattern.compile("(?!(?<=\\p{XDigit})#\\d|#(N/A|DIV/0!|NAME\\?|NUM!|REF!|VALUE!))#.*");
 
-  /** A URL with a path may have commas. Other fields end at them. */
+  /** A URL with a path may have commas. Other fields end at them, and at quotes outside a word. */
   private static final Pattern FIELD =
       Pattern.compile(
-          "\\w++://[^\\h\"',;/]++/(?:(?![,;]\\w+://)[^\\h\"])*+|(?:\\\\.|[^\\h\"',;|()\\[\\]])++");
+          "\\w++://[^\\h\"',;/]++/(?:(?![,;]\\w+://)[^\\h\"])*+|(?:\\\\.|\\b'\\b|[^\\h\"',;|()\\[\\]])++");
 
   private static final Pattern URL =
       Pattern.compile(
@@ -47,7 +47,11 @@ final class NameList {
       Pattern.compile(
           "\\P{L}*|\\d+\\.\\d+([km]|[mu]?s|e[+-]?\\d+)|[\\d-]+T\\d+:.*", CASE_INSENSITIVE);
 
-  private static final Pattern NAME = Pattern.compile("(?:[\\w.+-]|\\\\[ -~])++");
+  private static final Pattern NAME = Pattern.compile("(?:[\\w.+'-]|\\\\[ -~])++");
+
+  /** Any sign but a dot or a hyphen, escaped or not, and the start of a name with no letter. */
+  private static final Pattern SPECIAL =
+      Pattern.compile("\\\\\\D|[^\\w.\\\\-]|^(?=[\\d_.-]++$)[^.]");
 
   private static final Pattern COLUMN_TITLE =
       Pattern.compile(
@@ -68,6 +72,7 @@ final class NameList {
       String text = url.matches() ? url.group(1) : written;
       String bare = text.replaceFirst("#\\d+:?$", "");
       if (!text.equals(".")
+          && !text.contains("\\")
           && (NUMBER.matcher(bare).matches() || ADDRESS.matcher(bare).matches())) {
         return new Field(text, Kind.FIGURE);
       }
@@ -107,6 +112,13 @@ final class NameList {
     }
     return new NameList(file, warnings)
         .read(new String(Files.readAllBytes(file), UTF_8).replace("\ufeff", ""));
+  }
+
+  /** Spells a name of a zone file so that no part of it passes for a separator or a figure. */
+  static String line(String name) {
+    return SPECIAL
+        .matcher(name)
+        .replaceAll(found -> "\\\\%03d".formatted((int) name.charAt(found.end() - 1)));
   }
 
   private List<Name> read(String text) {

@@ -171,7 +171,7 @@ final class NamesListCommand extends Order {
       return result
           .path("names")
           .valueStream()
-          .map(row -> row.path("name").asString())
+          .map(row -> NameList.line(row.path("name").asString()))
           .collect(Collectors.joining("\n"));
     }
     List<String> fields = fields();

@@ -14,5 +14,5 @@
 ///
 /// If a line has no name, or several of which only one may be meant, the command names that line
 /// and fetches nothing. It also refuses patterns such as `*.cdn.example`. Write an international
-/// name in its `xn--` form.
+/// name in its `xn--` form, and any other odd sign as `\DDD`, as `names list --plain` does.
 package interisland.tools.cli;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,31 @@ class NameListTest {
 
   NameListTest(@TempDir Path folder) {
     file = folder.resolve("names");
+  }
+
+  @Test
+  void everyNameThatIsListedIsReadBack() throws IOException {
+    List<Name> names = new ArrayList<>();
+    for (int sign = 0; sign < 256; sign++) {
+      for (String form :
+          List.of("%s.", "%s.a.example.", "a%sb.example.", "9.0%s26.in-addr.arpa.", "1.%s.")) {
+        names.add(Name.of(form.formatted("\\%03d".formatted(sign))));
+      }
+    }
+    Stream.of(".", "192.168.1.1.", "1.5k.", "name.", "a.", "-.").map(Name::of).forEach(names::add);
+    Files.write(file, names.stream().map(name -> NameList.line(name.toString())).toList());
+
+    assertThat(NameList.read(file, warnings::add)).isEqualTo(names.stream().distinct().toList());
+    assertThat(warnings).isEmpty();
+    assertThat(NameList.line("_25._tcp.mx-1.example.")).isEqualTo("_25._tcp.mx-1.example.");
+  }
+
+  @Test
+  void anApostropheInsideANameIsNoQuote() throws IOException {
+    Files.writeString(file, "Bob's\\032Printer._ipp._tcp.far.earth.\n'www.far.earth'\n");
+    assertThat(NameList.read(file, warnings::add))
+        .containsExactly(
+            Name.of("bob's\\032printer._ipp._tcp.far.earth."), Name.of("www.far.earth."));
   }
 
   @ParameterizedTest
