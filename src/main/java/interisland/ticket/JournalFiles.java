@@ -1,5 +1,7 @@
 package interisland.ticket;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.store.Disk;
@@ -30,7 +32,8 @@ import java.util.zip.CRC32C;
  * the newest record needs is there, unless it was damaged.
  *
  * <p>An island's only voter writes each record into a second pair of files too, the {@link
- * SideJournal#twin}. A start makes both pairs equal to the better one.
+ * SideJournal#twin}. A start makes both pairs equal to the better one, and a pair that is deleted
+ * meanwhile is made again from the other.
  */
 final class JournalFiles {
   static final int LAP_BYTES = 256 << 10;
@@ -125,19 +128,17 @@ final class JournalFiles {
     } else {
       first.run();
     }
-    disk.overwrite(markPath, 0, marking(next));
+    disk.overwrite(markPath, 0, JournalMark.encode(next));
     saidNeeded = Math.min(next, oldestNeeded);
     end += bytes.length;
     return next++;
   }
 
-  private static byte[] marking(long record) {
-    return new ByteWriter().u64(record).toBytes();
-  }
-
   /** Says that the island counts on the files. A folder that has begun anew must be told again. */
   void prepare() {
-    if (wantsTwin && !twinned) {
+    if (wantsTwin && twinned && isWhole(twin) && !isWhole(folder)) {
+      copy(twin, folder);
+    } else if (wantsTwin && !(twinned && isWhole(twin))) {
       copy(folder, twin);
     } else if (!wantsTwin && (twinned || !prepared)) {
       twinned = false;
@@ -154,16 +155,25 @@ final class JournalFiles {
     disk.sync(path(folder, 1));
     disk.sync(folder);
     disk.sync(disk.root());
-    disk.overwrite(markPath, 0, marking(next - 1));
+    if (JournalMark.read(markPath).readable()) {
+      disk.overwrite(markPath, 0, JournalMark.encode(next - 1));
+    } else {
+      replace(markPath, JournalMark.encode(next - 1));
+    }
     disk.sync(disk.root());
     prepared = true;
+  }
+
+  /** A file that is deleted while it is open still takes writes. */
+  private static boolean isWhole(Path copy) {
+    return Files.exists(path(copy, 0)) && Files.exists(path(copy, 1));
   }
 
   /** Makes both files, with one record. A crash leaves the batches in the old ones or the new. */
   private void begin(List<JournalBatch> batches) {
     byte[] first = encode(batches, Long.MAX_VALUE);
-    replace(folder, 0, Arrays.copyOf(first, Math.max(first.length, LAP_BYTES)));
-    replace(folder, 1, new byte[LAP_BYTES]);
+    replace(path(folder, 0), Arrays.copyOf(first, Math.max(first.length, LAP_BYTES)));
+    replace(path(folder, 1), new byte[LAP_BYTES]);
     file = 0;
     end = first.length;
     lapStart = next++;
@@ -177,7 +187,7 @@ final class JournalFiles {
       if (holds(path(to, each), bytes)) {
         disk.sync(path(to, each));
       } else {
-        replace(to, each, bytes);
+        replace(path(to, each), bytes);
       }
     }
     disk.sync(to);
@@ -192,16 +202,17 @@ final class JournalFiles {
     }
   }
 
-  private void replace(Path copy, int which, byte[] bytes) {
-    Path made = Folders.create(copy).resolve("new");
+  private void replace(Path path, byte[] bytes) {
+    Path parent = Folders.create(requireNonNull(path.getParent()));
+    Path made = parent.resolve("new");
     try {
       disk.sync(Files.write(made, bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Folders.move(made, path(copy, which));
-    disk.forget(path(copy, which));
-    disk.sync(copy);
+    Folders.move(made, path);
+    disk.forget(path);
+    disk.sync(parent);
   }
 
   private byte[] encode(List<JournalBatch> batches, long oldestNeeded) {

@@ -40,10 +40,9 @@ final class JournalScan {
   /** Reads the better of the copies. If none is sound, it has the sound records of both. */
   static JournalScan of(Disk disk) {
     // The mark is made after the files, so it is read before them.
-    boolean countedOn = Files.exists(SideJournal.mark(disk));
-    ByteBuffer mark = contents(SideJournal.mark(disk));
-    // A crash or a full disk can leave a new mark empty.
-    long marked = mark.limit() == Long.BYTES ? mark.getLong() : 0;
+    JournalMark mark = JournalMark.read(SideJournal.mark(disk));
+    boolean countedOn = mark.exists();
+    long marked = mark.newest();
     JournalScan first = new JournalScan(SideJournal.folder(disk), countedOn);
     if (Files.notExists(SideJournal.twin(disk))) {
       first.read(marked);

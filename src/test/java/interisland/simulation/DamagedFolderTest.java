@@ -82,7 +82,7 @@ class DamagedFolderTest {
     "3, true, EARLY_BIT",
     "3, false, MIDDLE_BIT"
   })
-  void eachFileInTurnGivesRightAnswersOrARefusalWithAnAlarm(int count, boolean running, Harm harm)
+  void damageToEachFileInTurnCostsNothing(int count, boolean running, Harm harm)
       throws IOException {
     for (int index = 0; ; index++) {
       found(count);
@@ -102,14 +102,8 @@ class DamagedFolderTest {
           stop();
         }
         start();
-        // Only what a start needs, and has in no second copy, may stop a lone gateway.
-        boolean vital = file.equals(files.root().resolve("journaled"));
-        if (servesAfterReadingAll()) {
-          assertHoldsAll();
-        } else {
-          assertThat(count == 1 && vital).as("may refuse").isTrue();
-          assertThat(node.alarms().active()).map(Alarms.Alarm::kind).contains("untrusted-folder");
-        }
+        assertThat(servesAfterReadingAll()).as("serves").isTrue();
+        assertHoldsAll();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError(file + " was damaged", e);
       }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class JournalFilesTest {
@@ -259,6 +260,48 @@ class JournalFilesTest {
     new JournalFiles(moved, 5, (_, _) -> {}).prepare();
     moved.crash(new Random(1));
     assertThat(Journal.damage(moved)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tickets-twin, tickets", "tickets, tickets-twin"})
+  void aCopyThatIsDeletedIsBackWithTheNextRecord(String deleted, String lostLater) {
+    JournalFiles files = new JournalFiles(disk, 400, (_, _) -> {});
+    files.wantTwin(true);
+    long first = files.append(batch(1, 100), Long.MAX_VALUE);
+    Folders.delete(disk.root().resolve(deleted));
+    files.append(batch(2, 100), first);
+    Folders.delete(disk.root().resolve(lostLater));
+    assertThat(recovered()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void noBadBitInTheMarkCostsARecord() throws IOException {
+    new JournalFiles(disk, 400, (_, _) -> {}).append(batch(1, 100), Long.MAX_VALUE);
+    byte[] sound = Files.readAllBytes(SideJournal.mark(disk));
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] bad = sound.clone();
+      bad[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(SideJournal.mark(disk), bad);
+      assertThat(recovered()).containsExactly(1L);
+    }
+  }
+
+  /** An empty folder stands in for a file whose sector has gone bad. */
+  @Test
+  void aMarkThatCannotBeReadIsReplaced() throws IOException {
+    long first = new JournalFiles(disk, 400, (_, _) -> {}).append(batch(1, 100), Long.MAX_VALUE);
+    Files.delete(SideJournal.mark(disk));
+    Files.createDirectory(SideJournal.mark(disk));
+    long second = new JournalFiles(disk, 9, (_, _) -> {}).append(batch(2, 100), first);
+    assertThat(JournalMark.read(SideJournal.mark(disk)).newest()).isEqualTo(second);
+    assertThat(recovered()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aMarkOfFormat7StillShowsAnOlderCopy() throws IOException {
+    long first = new JournalFiles(disk, 400, (_, _) -> {}).append(batch(1, 100), Long.MAX_VALUE);
+    Files.write(SideJournal.mark(disk), ByteBuffer.allocate(8).putLong(first + 1).array());
+    assertThat(Journal.damage(disk)).isPresent();
   }
 
   @Test

@@ -33,6 +33,11 @@ public interface Disk {
   /** Opens or creates a store whose synced writes survive a crash. */
   Store open(Path folder);
 
+  /** Whether an open store's files are still there. It would take writes without them. */
+  default boolean holdsStore(Path folder) {
+    return Files.exists(folder.resolve("CURRENT"));
+  }
+
   /**
    * As {@link #open}, for a reader. A disk whose stores rewrite their files when they are opened
    * opens a copy in {@code working}, if it can make one.

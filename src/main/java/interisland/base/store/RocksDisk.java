@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -97,6 +98,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public Store open(Path folder) {
     RocksSettings.loadLibrary(root.resolve("native"));
     return RocksStore.durable(Folders.create(folder));
+  }
+
+  @Override
+  public boolean holdsStore(Path folder) {
+    String names = Folders.list(folder).stream().map(Path::getFileName).toList().toString();
+    return Stream.of("CURRENT", "MANIFEST-", ".log").allMatch(names::contains);
   }
 
   @Override

@@ -66,7 +66,7 @@ public final class DataFolder {
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
     twins = new Twins(disk, scratch);
-    logTwin = new LogTwin(disk, () -> newScratch("log"));
+    logTwin = new LogTwin(disk, log, () -> newScratch("log"));
     replacement =
         new Replacement(
             disk,

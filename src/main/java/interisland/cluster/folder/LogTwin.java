@@ -8,6 +8,7 @@ import interisland.base.store.UnwritableException;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Mark;
 import interisland.cluster.log.Member;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The second copy of the log of an island's only voter, whose latest entries no peer has. It is a
@@ -22,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * The raft loop owns it.
  */
 public final class LogTwin {
+  private static final Logger LOG = LoggerFactory.getLogger(LogTwin.class);
+
   private final Disk disk;
+  private final Path first;
   private final Path folder;
   private final Supplier<Path> scratch;
 
-  LogTwin(Disk disk, Supplier<Path> scratch) {
+  LogTwin(Disk disk, Path first, Supplier<Path> scratch) {
+    this.first = first;
     this.disk = disk;
     this.scratch = scratch;
     folder = disk.root().resolve("log-twin");
@@ -65,6 +72,23 @@ public final class LogTwin {
             discard();
           }
         });
+  }
+
+  /**
+   * Makes the twin again if its files have been deleted under the running node.
+   *
+   * @throws UncheckedIOException if the first copy's have. Opening the folder again mends that
+   */
+  public void check(LogStore log, long covered) {
+    if (!log.store().isMirrored() || disk.holdsStore(first) == disk.holdsStore(folder)) {
+      return;
+    }
+    if (disk.holdsStore(folder)) {
+      throw new UncheckedIOException(new IOException("files of " + first + " have been deleted"));
+    }
+    LOG.warn("files of {} have been deleted, so it is made again", folder);
+    log.store().endMirror();
+    make(log, covered);
   }
 
   private void make(LogStore log, long covered) {

@@ -765,7 +765,14 @@ final class Participant
     opened.setOwner(self.name());
     Enrolment.record(environment.disk(), self);
     opened.track(applier::applied);
-    Restamper restamper = new Restamper(opened, environment, peers, random, this::failed);
+    Restamper restamper =
+        new Restamper(
+            opened,
+            environment,
+            peers,
+            random,
+            () -> data.logTwin().check(opened, checkpoints.position()),
+            this::failed);
     if (retryTick > 0) {
       // What failed may have been a read of older entries, which a start does not check.
       opened.dropThrough(checkpoints.position());

@@ -21,19 +21,26 @@ final class Restamper {
   private final Environment environment;
   private final Peers peers;
   private final RandomGenerator random;
+  private final Runnable checkFiles;
   private final Consumer<UncheckedIOException> failed;
   private long stampedAppends;
   private int ticks;
   private boolean busy;
   private boolean stopped;
 
-  /** Stamps the log for this start, before anything is said in its name. */
+  /**
+   * Stamps the log for this start, before anything is said in its name.
+   *
+   * @param checkFiles runs before each later stamp, and throws if the log's files are gone
+   */
   Restamper(
       LogStore log,
       Environment environment,
       Peers peers,
       RandomGenerator random,
+      Runnable checkFiles,
       Consumer<UncheckedIOException> failed) {
+    this.checkFiles = checkFiles;
     this.log = log;
     this.environment = environment;
     this.peers = peers;
@@ -50,6 +57,7 @@ final class Restamper {
     if (++ticks < TICKS || busy || log.appends() == stampedAppends) {
       return;
     }
+    checkFiles.run();
     busy = true;
     long name = random.nextLong();
     environment

@@ -11,6 +11,8 @@ import interisland.cluster.member.SimulatedIsland.Node;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogTwinTest {
   private static Path log(Node node) {
@@ -36,6 +38,21 @@ class LogTwinTest {
         island.assertConverges();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log-twin, log", "log, log-twin"})
+  void aCopyThatIsDeletedUnderARunningNodeIsMadeAgain(String deleted, String lostLater) {
+    SimulatedIsland island = new SimulatedIsland(1, 1);
+    Node node = island.leader();
+    Folders.delete(node.disk.root().resolve(deleted));
+    island.write(node, 1);
+    island.run(20_000);
+    island.write(island.leader(), 3);
+    node.kill();
+    Folders.delete(node.disk.root().resolve(lostLater));
+    node.start();
+    island.assertConverges();
   }
 
   @Test
