@@ -52,11 +52,13 @@ def earlier_releases() -> str:
     known = subprocess.run(["git", "cat-file", "-e", FIRST_RELEASE], capture_output=True)
     if known.returncode and not os.environ.get("CI"):
         return ":"
-    # A gateway that hands over to a pinned release must not wait for its start-up cache.
+    # No test may have to wait for a release's start-up cache, which can take minutes on busy cores.
     pins = re.findall(r"^LAST_(\d+)_(\d+)=", Path("bin/release").read_text(), re.M)
     lines = [f"bin/interisland last-{major}.{minor} --version" for major, minor in pins]
-    lines += [f"bin/release {commit}" for commit in (FIRST_RELEASE, *OTHER_RELEASES.split())]
-    return "\n".join(lines)
+    releases = (FIRST_RELEASE, *OTHER_RELEASES.split())
+    lines += [f'"$(bin/release {commit})/bin/interisland" --version' for commit in releases]
+    side_by_side = r"xargs -d '\n' -n 1 -P $(($(nproc) / 2 + 1)) bash -ec <<'END'"
+    return "\n".join([side_by_side, *lines, "END"])
 
 
 def plan(patterns: list[str], properties: list[str]) -> list[Job]:
