@@ -9,6 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +38,9 @@ final class StartReserve {
   private final Disk disk;
   private final DataFolder data;
   private final Path file;
+  private final Executor looker =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("reserve").daemon().factory());
+  private Future<?> looking = CompletableFuture.completedFuture(true);
   private long polls;
 
   StartReserve(Disk disk) {
@@ -50,11 +57,16 @@ final class StartReserve {
     }
   }
 
-  /** Call it about once a second. */
+  /**
+   * Call it about once a second. It never waits for the disk, whose hang its caller must report.
+   */
   void poll() {
-    if (polls++ % POLLS_A_LOOK != 0) {
-      return;
+    if (polls++ % POLLS_A_LOOK == 0 && looking.isDone()) {
+      looking = CompletableFuture.runAsync(this::look, looker);
     }
+  }
+
+  void look() {
     try {
       long needed = needed();
       long held = file.toFile().length();

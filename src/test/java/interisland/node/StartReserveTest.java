@@ -1,6 +1,7 @@
 package interisland.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
@@ -10,7 +11,11 @@ import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.ChainMachine;
 import interisland.cluster.member.Founding;
+import interisland.tools.lab.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StartReserveTest {
   @TempDir Path folder;
+
+  /** A pipe with no reader holds whoever opens it, as a hung disk does. */
+  @Test
+  void aHungDiskDoesNotHoldThePollingThread() throws IOException {
+    try (RocksDisk disk = new RocksDisk(folder)) {
+      Founding.found(disk, List.of(new Member("a", "a:1")), ChainMachine.first(""));
+      Path pipe = folder.resolve("reserve");
+      Shell.run("mkfifo", pipe).ok();
+
+      assertTimeoutPreemptively(Duration.ofMinutes(1), new StartReserve(disk)::poll);
+
+      assertThat(Files.readAllBytes(pipe)).as("the reserve was being opened").isEmpty();
+    }
+  }
 
   @Test
   void theReserveCoversTheHistorySinceTheCheckpointAndIsThenGivenBack() {
@@ -30,12 +49,12 @@ class StartReserveTest {
         for (int row = 0; row < 80; row++) {
           store.put(new byte[] {1, (byte) Keyspace.FILED, (byte) row}, value);
         }
-        new StartReserve(disk).poll();
+        new StartReserve(disk).look();
         assertThat(folder.resolve("reserve").toFile().length()).isGreaterThan(80 << 20);
 
         store.saveTo(
             Folders.create(folder.resolve("checkpoints/" + "1".repeat(19))).resolve("store"));
-        new StartReserve(disk).poll();
+        new StartReserve(disk).look();
         assertThat(folder.resolve("reserve").toFile().length()).isBetween(3L << 20, 5L << 20);
       }
     }
