@@ -33,6 +33,7 @@ final class InboxCommand implements Callable<Integer> {
   private static final Duration WAIT = Duration.ofSeconds(25);
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+  private static final Duration FRUITLESS_PAUSE = Duration.ofSeconds(10);
   private static final Pattern PLACE = Pattern.compile("(own|all) (\\d{1,18}) (\\d{1,18})\\s*");
 
   @Option(names = "--follow", description = "Wait for more, through restarts and outages.")
@@ -128,7 +129,15 @@ final class InboxCommand implements Callable<Integer> {
       run(command, lines.toString());
     }
     moveTo(answers.getLast().path("seq").asLong(), page.path("epoch").asLong());
+    if (follows && command != null && answers.stream().allMatch(InboxCommand::bringsNothing)) {
+      Thread.sleep(FRUITLESS_PAUSE);
+    }
     return true;
+  }
+
+  /** A retry of such a name is a new miss, whose ticket may end in the same way at once. */
+  private static boolean bringsNothing(JsonNode answer) {
+    return List.of("refused", "incomplete").contains(answer.path("status").asString(""));
   }
 
   private static String line(JsonNode answer) {
