@@ -43,6 +43,7 @@ public final class Fence implements Views {
   private final FenceNetwork network;
   private final RandomGenerator random;
   private final Register register;
+  private final Knocks knocks;
   private final FenceCodec receivingWire;
   private final AtomicBoolean stepQueued = new AtomicBoolean();
   private final long beatChannel;
@@ -78,6 +79,7 @@ public final class Fence implements Views {
     this.network = network;
     this.random = random;
     this.register = new Register(self, addresses, loop::nanos, this::wake);
+    this.knocks = new Knocks(network);
     this.receivingWire = new FenceCodec(register);
     this.wire = new FenceCodec(register);
     this.beatChannel = random.nextLong();
@@ -138,6 +140,7 @@ public final class Fence implements Views {
   /** Sets or changes the secret that the island's nodes alone know. Call it before any floor. */
   public synchronized void useSecret(byte[] next) {
     secret = next;
+    knocks.useSecret(next);
     register.useKey(
         Sha256.newHmac(secret).doFinal(("fence 2 " + founding).getBytes(StandardCharsets.UTF_8)));
   }
@@ -194,6 +197,9 @@ public final class Fence implements Views {
    * @return the reply to send to where it came from, if any
    */
   public byte @Nullable [] receive(byte[] datagram) {
+    if (Knocks.isOne(datagram)) {
+      return knocks.receive(datagram);
+    }
     FenceMessage message = register.hasEntered() ? receivingWire.read(datagram) : null;
     if (message == null) {
       return null;
@@ -316,6 +322,11 @@ public final class Fence implements Views {
   public boolean hears(Member member) {
     return register.peers().stream()
         .anyMatch(peer -> peer.member.equals(member) && peer.responsive());
+  }
+
+  /** See {@link Knocks#isAnswered}. */
+  public boolean answersKnock(String address, long number) {
+    return knocks.isAnswered(address, number);
   }
 
   /** Whether datagrams go both ways between this node's peer port and that of every other voter. */

@@ -29,6 +29,14 @@ public interface Readers {
   }
 
   /**
+   * On any thread: whether a node that is to be added has answered the datagram of this random
+   * number. If not, that is sent again.
+   */
+  default boolean answersKnock(String address, long number) {
+    return true;
+  }
+
+  /**
    * On any thread: the floor of the newest view, for a peer that has started. Empty if that view is
    * in doubt.
    */

@@ -32,6 +32,11 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   }
 
   @Override
+  public boolean answersKnock(String address, long number) {
+    return fence.answersKnock(address, number);
+  }
+
+  @Override
   public boolean reachesAll() {
     return fence.reachesAll();
   }

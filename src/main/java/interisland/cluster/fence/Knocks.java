@@ -1,0 +1,64 @@
+package interisland.cluster.fence;
+
+import interisland.base.codec.Sha256;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether a node that is no member yet could count in the fence: whether datagrams reach
+ * its peer port, and it has the island's secret. Any thread may call.
+ */
+final class Knocks {
+  private static final byte KNOCK = 'K';
+
+  private static final byte ANSWER = 'A';
+  private static final int HEAD_BYTES = 1 + Long.BYTES;
+  private static final int TAG_BYTES = 16;
+
+  private final FenceNetwork network;
+  private volatile byte @Nullable [] secret;
+  private volatile long answered;
+
+  Knocks(FenceNetwork network) {
+    this.network = network;
+  }
+
+  void useSecret(byte[] next) {
+    secret = next;
+  }
+
+  /** Whether the knock of this random number was the last to be answered. If not, sends it. */
+  boolean isAnswered(String address, long number) {
+    byte[] knock = answered == number ? null : write(KNOCK, number);
+    if (knock != null) {
+      network.send(address, knock);
+    }
+    return answered == number;
+  }
+
+  /** Every other message of the fence is longer. */
+  static boolean isOne(byte[] datagram) {
+    return datagram.length == HEAD_BYTES + TAG_BYTES;
+  }
+
+  /** Gives the reply, if any. */
+  byte @Nullable [] receive(byte[] datagram) {
+    long number = ByteBuffer.wrap(datagram).getLong(1);
+    if (MessageDigest.isEqual(datagram, write(ANSWER, number))) {
+      answered = number;
+    }
+    return MessageDigest.isEqual(datagram, write(KNOCK, number)) ? write(ANSWER, number) : null;
+  }
+
+  private byte @Nullable [] write(byte kind, long number) {
+    byte[] key = secret;
+    if (key == null) {
+      return null;
+    }
+    ByteBuffer out = ByteBuffer.allocate(HEAD_BYTES + TAG_BYTES).put(kind).putLong(number);
+    byte[] tag = Sha256.newHmac(key).doFinal(Arrays.copyOf(out.array(), HEAD_BYTES));
+    return out.put(tag, 0, TAG_BYTES).array();
+  }
+}
