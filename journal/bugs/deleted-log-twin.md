@@ -2,6 +2,8 @@
 
 Found by the independent check of the core (`deleted_log_twin_is_not_made_again`, J8), on 4e555b16f. `log-twin/` was deleted under a running gateway. One bad bit in the log then lost acknowledged updates, and no alarm had come.
 
+A second check found the same for the journal (`deleted_ticket_twin_is_not_made_again`).
+
 **Cause.** The twin was looked for only at a start. An open store goes on writing to files that have no name. The same held for `log/` itself, and for both copies of the ticket journal.
 
 **Fix.** Before each new stamp, about once a second while the log grows, `LogTwin.check` lists both folders. A missing twin is made again in place. A missing first copy fails the log, so the folder is opened again and the twin takes its place. The journal looks for its four files before each record, and copies the pair that is left.

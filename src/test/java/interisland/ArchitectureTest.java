@@ -37,7 +37,7 @@ class ArchitectureTest {
 
   /** The classes inside core packages that own a socket, a thread or a source of randomness. */
   private static final String ADAPTERS =
-      ".*\\.(FencePort|JdkCurves|LinkTls|PeerAddresses|RelayProcess|RelayReport|UdpConvergenceLayer|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
+      ".*\\.(FencePort|JdkCurves|LinkTls|PeerAddresses|PeerCertificate|RelayProcess|RelayReport|UdpConvergenceLayer|SocketDialer|OffHeap|SecretHash)(\\$.*)?";
 
   private static final DescribedPredicate<JavaClass> IN_A_CORE =
       resideInAnyPackage(CORES).and(not(nameMatching(ADAPTERS)));

@@ -8,6 +8,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.member.Founding;
 import interisland.dns.Name;
@@ -108,6 +109,25 @@ class DamagedFolderTest {
         throw new AssertionError(file + " was damaged", e);
       }
     }
+  }
+
+  @Test
+  void vouchMendsACheckpointFromItsSecondCopy() throws IOException {
+    found(1);
+    stop();
+    Path data = files.root();
+    Path newest = Folders.list(data.resolve("checkpoints")).getLast();
+    Harm.MIDDLE_BIT.strike(
+        Folders.list(newest).stream()
+            .filter(file -> file.getFileName().toString().startsWith("zone"))
+            .findFirst()
+            .orElseThrow());
+    try (RocksDisk stopped = new RocksDisk(data)) {
+      Founding.trust(stopped, node.member);
+    }
+    start();
+    assertThat(servesAfterReadingAll()).isTrue();
+    assertHoldsAll();
   }
 
   @Test

@@ -129,7 +129,19 @@ public interface Disk {
   /** Call it between deleting a file and the next {@link #overwrite} of its path. */
   default void forget(Path file) {}
 
-  /** What the file system knows a file by, and no copy of the file can have. */
+  /**
+   * Gives an empty file a mark that outlasts a change of its owner or mode. No copy has the mark,
+   * and writing a copy over the file, or emptying it again, ends it. Not every disk can.
+   */
+  default void hallmark(Path file) {}
+
+  default boolean isHallmarked(Path file) {
+    return false;
+  }
+
+  /**
+   * What the file system knows a file by, and no copy can have. A change of owner or mode ends it.
+   */
   default String identity(Path file) {
     try {
       return new TreeMap<>(Files.readAttributes(file, "unix:ino,ctime")).toString();

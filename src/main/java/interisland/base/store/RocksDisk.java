@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Failures;
 import interisland.base.health.Refusal;
+import interisland.base.udp.Allocation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -34,6 +35,9 @@ import org.rocksdb.util.Environment;
 public final class RocksDisk implements Disk, AutoCloseable {
   private static final Executor HELPERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("second-copy").daemon().factory());
+
+  /** More than any file system counts for an empty file and its attributes. */
+  private static final int HALLMARK_BYTES = 64 << 10;
 
   private final Path root;
   private final FileChannel lock;
@@ -213,6 +217,25 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public void forget(Path file) {
     try (var _ = overwritten.get(file)) {
       overwritten.remove(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The mark is room past the file's end. */
+  @Override
+  public void hallmark(Path file) {
+    try {
+      Allocation.growPastEnd(file, HALLMARK_BYTES);
+    } catch (IOException _) {
+      // The disk is full, or its file system has no such call.
+    }
+  }
+
+  @Override
+  public boolean isHallmarked(Path file) {
+    try {
+      return Files.size(file) == 0 && Allocation.of(file) >= HALLMARK_BYTES;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

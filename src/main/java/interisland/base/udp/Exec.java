@@ -1,12 +1,12 @@
 package interisland.base.udp;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.util.Objects.requireNonNull;
 
-import interisland.base.store.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Runs another program in this process, so that whoever watches its pid goes on doing so. */
@@ -34,8 +34,8 @@ public final class Exec {
       for (int i = 0; i < command.size(); i++) {
         words.setAtIndex(ADDRESS, i, arena.allocateFrom(command.get(i)));
       }
-      for (Path open : Folders.list(Path.of("/proc/self/fd"))) {
-        int descriptor = Integer.parseInt(String.valueOf(open.getFileName()));
+      for (String open : requireNonNull(new File("/proc/self/fd").list())) {
+        int descriptor = Integer.parseInt(open);
         if (descriptor > LAST_STANDARD_STREAM) {
           // It fails only for a descriptor that has been closed meanwhile.
           var _ = Linux.ioctl(descriptor, FIOCLEX, 0);

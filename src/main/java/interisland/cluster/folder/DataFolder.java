@@ -436,8 +436,13 @@ public final class DataFolder {
     }
   }
 
+  /** Mends one thing that keeps the folder from opening, if it can, and says whether it did. */
+  public boolean mend() {
+    return mendCheckpoint() || dropDamagedCheckpoint() || mendLog();
+  }
+
   /** Has {@link Twins} mend the newest checkpoint's damaged files, and says if it did. */
-  public boolean mendCheckpoint() {
+  private boolean mendCheckpoint() {
     Checkpoint newest;
     try {
       newest = newestByEitherManifest();
@@ -478,7 +483,7 @@ public final class DataFolder {
   }
 
   /** Deletes the newest checkpoint if it has a {@link #standIn}. Returns whether it did. */
-  public boolean dropDamagedCheckpoint() {
+  private boolean dropDamagedCheckpoint() {
     if (standIn().isEmpty()) {
       return false;
     }
@@ -659,9 +664,7 @@ public final class DataFolder {
   public void distrust() {
     Path refuted = Folders.create(refuted(disk.root()));
     disk.sync(Stamp.folder(disk));
-    Folders.list(Stamp.folder(disk)).stream()
-        .filter(stamp -> !stamp.equals(refuted))
-        .forEach(Folders::delete);
+    Stamp.deleteAllBut(disk, refuted);
     disk.sync(Stamp.folder(disk));
     disk.sync(disk.root());
   }

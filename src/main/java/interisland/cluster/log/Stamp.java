@@ -11,7 +11,8 @@ import java.util.HexFormat;
 /**
  * Ties a log to the very files that it was written in. The log records the identity of an empty
  * file, which is replaced as the log grows. A copy has a file of another identity, and a log that
- * lost its tail names a file that is gone.
+ * lost its tail names a file that is gone. {@code chown} changes the identity too, so the file also
+ * has a {@link Disk#hallmark}.
  */
 public record Stamp(long name, String identity) {
   /** Creates a durable stamp file. */
@@ -22,11 +23,9 @@ public record Stamp(long name, String identity) {
   /** The file keeps its identity when this folder is renamed. */
   public static Stamp create(Disk disk, Path folder, long name) {
     Path file = Folders.create(folder).resolve(HexFormat.of().toHexDigits(name));
-    try {
-      disk.sync(Files.write(file, new byte[0]));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    empty(file);
+    disk.hallmark(file);
+    disk.sync(file);
     disk.sync(folder);
     return new Stamp(name, disk.identity(file));
   }
@@ -45,16 +44,35 @@ public record Stamp(long name, String identity) {
   }
 
   public boolean isIntact(Disk disk) {
-    return exists(disk) && disk.identity(file(disk)).equals(identity);
+    return exists(disk)
+        && (disk.identity(file(disk)).equals(identity) || disk.isHallmarked(file(disk)));
   }
 
   /** Makes this the log's stamp, and the only one. */
   public void apply(Disk disk, LogStore log) {
     log.setStamp(this);
     log.sync();
-    Folders.list(folder(disk)).stream()
-        .filter(file -> !file.equals(file(disk)))
-        .forEach(Folders::delete);
+    deleteAllBut(disk, file(disk));
+  }
+
+  /** Each stamp first loses its hallmark, which a copy made of hard links would keep. */
+  public static void deleteAllBut(Disk disk, Path kept) {
+    for (Path file : Folders.list(folder(disk))) {
+      if (!file.equals(kept)) {
+        if (disk.isHallmarked(file)) {
+          empty(file);
+        }
+        Folders.delete(file);
+      }
+    }
+  }
+
+  private static void empty(Path file) {
+    try {
+      Files.write(file, new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Path file(Disk disk) {

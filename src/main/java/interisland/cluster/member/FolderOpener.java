@@ -70,7 +70,7 @@ final class FolderOpener {
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException e) {
-      return data.mendCheckpoint() || data.dropDamagedCheckpoint() || data.mendLog()
+      return data.mend()
           ? open(afterFailure, hasRoom)
           : new Damaged("is damaged (" + e.getMessage() + ")");
     }

@@ -9,6 +9,7 @@ import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
+import interisland.base.store.UnwritableException;
 import interisland.cluster.folder.Checkpoint;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.Enrolment;
@@ -264,6 +265,9 @@ public final class Founding {
     try {
       return data.open();
     } catch (MalformedException | UncheckedIOException e) {
+      if (!(e instanceof UnwritableException) && data.mend()) {
+        return open(data);
+      }
       throw new Refusal(
           Refusal.Reason.INVALID, data.disk().root() + " cannot be used: " + e.getMessage());
     }

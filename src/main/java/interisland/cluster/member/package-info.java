@@ -107,9 +107,9 @@
 ///
 /// An older `stamps/` alone shows as a copy, and so does an older `log/` that has no twin. An older
 /// `checkpoints/` or `effects/` loses nothing if the log still reaches back to it, and counts as
-/// damage if not. Moving a folder to another file system, `chown -R` and `chmod -R` also make it
-/// look like a copy. If that befalls a majority, the island waits until the operator vouches for
-/// the folders.
+/// damage if not. Moving a folder to another file system also makes it look like a copy. So do
+/// `chown -R` and `chmod -R`, on a file system that cannot reserve room for a file. If that befalls
+/// a majority, the island waits until the operator vouches for the folders.
 ///
 /// A node that was vouched for counts in no election and for no leader until each peer has accepted
 /// it, or for 5 s from when a majority is running. Each further peer that starts gives the others 5
