@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
@@ -123,6 +124,28 @@ class SharedNamesTest {
 
     assertThat(holds("earth", idle) || holds(island, idle)).isFalse();
     assertThat(island(island).partials().requestsSent()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hub, false", "hub, true", "rover, false", "rover, true"})
+  void aPushedNameStaysThoughOnlyASubscriberUsesIt(String island, boolean onlyInOutages) {
+    open(true);
+    fetch(island, "own.example.com.");
+    order(island, new FeedCommand.Subscribe(ROOT));
+    Name name = fetch("earth", "www.example.com.");
+    await(() -> holds(island, name));
+
+    for (int week = 0; week < 16; week++) {
+      world.space.cutOff(island, onlyInOutages);
+      world.run(20 * SECOND);
+      island(island).partials().usage().accept(name.hash());
+      world.run(20 * SECOND);
+      world.skip(7 * DAY);
+      world.run(20 * SECOND);
+      world.space.cutOff(island, false);
+      world.run(MINUTE);
+      assertThat(holds(island, name)).as("week %d", week).isTrue();
+    }
   }
 
   @Test

@@ -9,7 +9,6 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
-import interisland.replication.partial.wire.Turn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -31,15 +30,15 @@ final class Entries {
   private final byte[] ranks;
   private final byte[] countsKey;
   private final Predicate<Name> isHeld;
-  private final int[] byWeight = new int[Turn.HEAVIEST + 1];
+  private final int[] byWeight = new int[Rank.FLOOD + 1];
   private int size;
   private int failing;
 
   /** Format 6 had no index. This is the first row that may not be in it yet, or empty for none. */
   private byte[] unindexed;
 
-  /** No rank lies before this key. It spares a scan the tombstones of the names that have gone. */
-  private byte[] firstRank;
+  /** By weight, a key before which no rank lies. It spares a scan the tombstones there. */
+  private final byte[][] firstRanks = new byte[Rank.FLOOD + 1][];
 
   Entries(Store store, Name apex, Predicate<Name> isHeld) {
     this.store = store;
@@ -47,7 +46,7 @@ final class Entries {
     rows = Keyspace.OUTSIDE.key(3).raw(apex.wire()).toBytes();
     ranks = Keyspace.OUTSIDE.key(10).raw(apex.wire()).toBytes();
     countsKey = Keyspace.OUTSIDE.key(11).raw(apex.wire()).toBytes();
-    firstRank = ranks;
+    Arrays.setAll(firstRanks, this::ranksOf);
     byte[] counts = store.get(countsKey);
     if (counts == null) {
       forEach((name, entry) -> count(name, entry, 1));
@@ -70,13 +69,9 @@ final class Entries {
     return failing;
   }
 
-  /** Of the name that gives way first, or -1 if there is none. */
-  int heaviestWeight() {
-    int weight = Turn.HEAVIEST;
-    while (weight >= 0 && byWeight[weight] == 0) {
-      weight--;
-    }
-    return weight;
+  /** Whether any name is not preloaded. */
+  boolean anyCanGiveWay() {
+    return byWeight[Rank.PRELOADED] < size;
   }
 
   @Nullable Entry get(Name name) {
@@ -118,18 +113,34 @@ final class Entries {
     }
   }
 
-  /** The names that give way first. It gives none until enough calls have completed the index. */
-  List<Name> heaviest(int limit) {
+  /**
+   * Some of the names that give way first. It gives none until enough calls have completed the
+   * index.
+   */
+  List<Name> firstToGo(int limit, int floodShare) {
     if (unindexed.length > 0) {
       unindexed =
           Objects.requireNonNullElse(read(unindexed, INDEXED_AT_ONCE, this::index), new byte[0]);
       saveCounts();
     }
+    if (unindexed.length > 0) {
+      return List.of();
+    }
+    int floods = byWeight[Rank.FLOOD];
+    int weight = Rank.FLOOD - 1;
+    while (weight > Rank.PRELOADED && byWeight[weight] == 0) {
+      weight--;
+    }
+    int excess = weight == Rank.PRELOADED ? floods : floods - floodShare;
+    return excess > 0 ? oldest(Rank.FLOOD, Math.min(limit, excess)) : oldest(weight, limit);
+  }
+
+  private List<Name> oldest(int weight, int limit) {
     List<Page.Row> first =
-        unindexed.length > 0
-            ? List.of()
-            : Page.read(store, firstRank, Store.after(ranks), limit).rows();
-    firstRank = first.isEmpty() ? firstRank : first.getFirst().key();
+        Page.read(store, firstRanks[weight], Store.after(ranksOf(weight)), limit).rows();
+    if (!first.isEmpty()) {
+      firstRanks[weight] = first.getFirst().key();
+    }
     return first.stream()
         .map(row -> Name.fromWire(row.key(), ranks.length + 1 + Long.BYTES))
         .toList();
@@ -177,12 +188,22 @@ final class Entries {
   private void index(Name name, Entry entry) {
     byte[] key = rankKey(name, entry.rank());
     store.put(key, new byte[0]);
-    firstRank = Arrays.compareUnsigned(key, firstRank) < 0 ? key : firstRank;
+    int weight = entry.rank().weight();
+    if (Arrays.compareUnsigned(key, firstRanks[weight]) < 0) {
+      firstRanks[weight] = key;
+    }
   }
 
   private byte[] rankKey(Name name, Rank rank) {
-    ByteWriter key = new ByteWriter().raw(ranks).u8(Turn.HEAVIEST - rank.weight());
-    return key.u64(rank.position()).raw(name.wire()).toBytes();
+    return new ByteWriter()
+        .raw(ranksOf(rank.weight()))
+        .u64(rank.position())
+        .raw(name.wire())
+        .toBytes();
+  }
+
+  private byte[] ranksOf(int weight) {
+    return new ByteWriter().raw(ranks).u8(Rank.FLOOD - weight).toBytes();
   }
 
   private byte[] key(Name name) {

@@ -9,11 +9,11 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.external.resolver.LookQueues.Queue;
 import interisland.external.resolver.OutsideZone.Entry;
+import interisland.external.resolver.OverrideFilter.Reach;
 import interisland.external.resolver.Streaks.Streak;
 import interisland.external.xfr.Agenda;
 import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Failover;
-import interisland.replication.partial.FormerOverrides;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Admission;
 import interisland.zone.Verdict;
@@ -64,8 +64,10 @@ final class Fetcher {
   /**
    * The sound replies of a look that began at {@code beganAt}. They stand until the name is due
    * again.
+   *
+   * @param reach that of the name's override as they were judged
    */
-  private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until) {}
+  private record Replies(Map<Integer, Inquiry.Part> parts, long beganAt, long until, Reach reach) {}
 
   /** How many looks have succeeded, and when the last of them began. */
   private record Successes(long count, long lastAt) {}
@@ -313,7 +315,11 @@ final class Fetcher {
         replica.zones().snapshot(),
         name,
         zone.zone().verdict(name) != null,
-        FormerOverrides.includes(replica, name));
+        reach(name) != Reach.NONE);
+  }
+
+  private Reach reach(Name name) {
+    return Reach.of(replica, name, replica.clock().elapsed());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // the nested future is flattened at once
@@ -349,11 +355,14 @@ final class Fetcher {
                 return look.fail(DnsClient.explain(failure));
               }
               if (look.held != null && isEcho(name, now, look.held, finding)) {
-                return look.outdate();
+                return look.outdate(look.held);
               }
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
-                case CONTRADICTION -> look.outdate();
+                case CONTRADICTION ->
+                    look.outdate(
+                        OverrideFilter.undisputed(
+                            replica, name, finding.verdict(), requireNonNull(look.held)));
                 case REAL ->
                     look.take(finding, failures)
                         .thenApply(
@@ -410,9 +419,9 @@ final class Fetcher {
   private Replies takeReplies(Name name) {
     long now = replica.clock().now();
     Replies kept = partlyAnswered.remove(name);
-    return kept != null && kept.beganAt <= now && now < kept.until
+    return kept != null && kept.beganAt <= now && now < kept.until && kept.reach == reach(name)
         ? kept
-        : new Replies(Map.of(), now, now);
+        : new Replies(Map.of(), now, now, reach(name));
   }
 
   /**
@@ -424,6 +433,7 @@ final class Fetcher {
     private final Entry entry;
     private final @Nullable Verdict held;
     private final long beganAt;
+    private final Reach reach;
     private final Successes atStart;
 
     /**
@@ -454,13 +464,14 @@ final class Fetcher {
       this.entry = entry;
       this.held = held;
       beganAt = earlier.beganAt;
+      reach = earlier.reach;
       askedAll = earlier.parts.isEmpty();
     }
 
     CompletableFuture<Agenda.Next> take(Inquiry.Finding finding, int failures) {
       if (!finding.reusable().isEmpty() && partlyAnswered.size() < MAX_PARTLY_ANSWERED) {
         long until = beganAt + pace.pauseMs(name, finding.ttlS(), beganAt);
-        partlyAnswered.put(name, new Replies(finding.reusable(), beganAt, until));
+        partlyAnswered.put(name, new Replies(finding.reusable(), beganAt, until, reach));
       }
       if (held == null) {
         // The resolver may be refreshing. And only a time of its own can show that the name is old.
@@ -495,6 +506,10 @@ final class Fetcher {
       }
       var _ = succeed(finding);
       return store(renewal, retry());
+    }
+
+    private OutsideCommand judged(OutsideCommand finding) {
+      return new OutsideCommand.Judged(name, reach, finding);
     }
 
     /** A name that would have no address at all waits as long as one that fails wholly. */
@@ -539,12 +554,12 @@ final class Fetcher {
         notes.confirm(name, beganAt);
         Agenda.Next next = succeed(finding);
         return first.lists(Verdict.ADDRESS_AWAITED)
-            ? commit(new OutsideCommand.ResolvedInPart(zone.apex, name, first), retry())
-            : commit(new OutsideCommand.Resolved(zone.apex, name, first), next);
+            ? commit(judged(new OutsideCommand.ResolvedInPart(zone.apex, name, first)), retry())
+            : commit(judged(new OutsideCommand.Resolved(zone.apex, name, first)), next);
       }
       notes.forgetConfirmation(name);
       Verdict old = Renewal.unchanged(name, first).outdated(beganAt, bound()).verdict();
-      return commit(new OutsideCommand.ResolvedInPart(zone.apex, name, old), retry());
+      return commit(judged(new OutsideCommand.ResolvedInPart(zone.apex, name, old)), retry());
     }
 
     /** The tickets for the address of a name that is taken without it wait until A is given up. */
@@ -598,10 +613,9 @@ final class Fetcher {
     }
 
     /** Keeps a held name that the resolver contradicts or only echoes, and has it marked stale. */
-    CompletableFuture<Agenda.Next> outdate() {
+    CompletableFuture<Agenda.Next> outdate(Verdict kept) {
       endTrouble();
-      return store(
-          Renewal.unchanged(name, requireNonNull(held)).outdated(beganAt, bound()), retry());
+      return store(Renewal.unchanged(name, kept).outdated(beganAt, bound()), retry());
     }
 
     private void endTrouble() {
@@ -654,9 +668,12 @@ final class Fetcher {
       CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
       boolean changes = !verdict.equals(held);
       if (sound && (changes || !entry.isSound())) {
-        stored = replica.propose(led(new OutsideCommand.Resolved(zone.apex, name, verdict)));
+        stored =
+            replica.propose(led(judged(new OutsideCommand.Resolved(zone.apex, name, verdict))));
       } else if (changes) {
-        stored = replica.propose(led(new OutsideCommand.ResolvedInPart(zone.apex, name, verdict)));
+        stored =
+            replica.propose(
+                led(judged(new OutsideCommand.ResolvedInPart(zone.apex, name, verdict))));
       } else if (!sound && entry.isSound()) {
         stored = replica.propose(led(new OutsideCommand.Failed(zone.apex, name)));
       }

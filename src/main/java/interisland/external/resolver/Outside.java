@@ -12,6 +12,7 @@ import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.resolver.OutsideZone.Rank;
+import interisland.external.resolver.OverrideFilter.Reach;
 import interisland.external.xfr.MirroredTable;
 import interisland.federation.Federation;
 import interisland.origin.serial.Leaps;
@@ -211,20 +212,15 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
       return false;
     }
     Entry entry = zone.entry(name);
-    int heavy = way(apex).heavyWeight();
-    int weight = turn == null || turn.weight() >= heavy ? Turn.HEAVIEST : turn.weight();
-    Rank rank = new Rank(weight, replica.position());
+    Rank rank = new Rank(way(apex).weightOf(turn), replica.position());
     if (entry != null) {
-      if (weight < entry.rank().weight()) {
+      if (rank.weight() < entry.rank().weight()) {
         zone.note(name, entry.with(rank));
+        wantTargets(name, rank.weight());
       }
       return !entry.abandoned();
     }
-    // Heavy names give way to each other too, so that a site behind one resolver gets new names.
-    if (zone.size() >= way(apex).maxNames()
-        && !(turn != null
-            && (zone.entries.heaviestWeight() > weight
-                || zone.entries.heaviestWeight() == Turn.HEAVIEST))) {
+    if (zone.size() >= way(apex).maxNames() && (turn == null || !zone.entries.anyCanGiveWay())) {
       return false;
     }
     // A name that comes by an order, or along with another, is idle until a host reads it.
@@ -233,6 +229,13 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     showAlarms(apex);
     watcher.wanted(apex, name, turn == null ? Turn.LAST : turn);
     return true;
+  }
+
+  @Override
+  public boolean isPreloaded(Name name) {
+    OutsideZone zone = home(name);
+    Entry entry = zone == null ? null : zone.entry(name);
+    return entry != null && entry.rank().weight() == Rank.PRELOADED;
   }
 
   @Override
@@ -268,7 +271,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     OutsideZone zone = zones.get(apex);
     int excess = zone == null ? 0 : zone.size() - way(apex).maxNames();
     if (zone != null && excess > 0) {
-      zone.entries.heaviest(Math.min(excess, TRIM_AT_ONCE)).forEach(name -> unused(apex, name));
+      zone.entries
+          .firstToGo(Math.min(excess, TRIM_AT_ONCE), way(apex).floodShare())
+          .forEach(name -> unused(apex, name));
     }
   }
 
@@ -370,6 +375,12 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         }
         return apply(finding);
       }
+      case OutsideCommand.Judged(Name name, Reach reach, OutsideCommand finding) -> {
+        if (Reach.of(replica, name, replica.elapsed()).compareTo(reach) > 0) {
+          throw overriddenMeanwhile(name);
+        }
+        return apply(finding);
+      }
       case OutsideCommand.Confirmed(Name apex, long at) -> {
         OutsideZone zone = zones.get(apex);
         if (zone != null) {
@@ -414,7 +425,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         name,
         (zone, entry) -> {
           if (OverrideFilter.wouldLeak(replica, name, verdict, zone.zone().verdict(name))) {
-            throw new Refusal(Refusal.Reason.CONFLICT, name + " has been overridden meanwhile");
+            throw overriddenMeanwhile(name);
           }
           zone.requireRoom();
           zone.note(name, standing.apply(entry));
@@ -423,19 +434,23 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         });
   }
 
+  private static Refusal overriddenMeanwhile(Name name) {
+    return new Refusal(Refusal.Reason.CONFLICT, name + " has been overridden meanwhile");
+  }
+
   /**
    * Wants the names that an alias leads to. It is of no use without them, so they weigh no more
    * than it.
    */
   private void wantTargets(Name alias, int weight) {
     List<Name> chain = partials.lookUp(alias, Type.A).chain();
-    if (weight < Turn.HEAVIEST) {
+    if (weight < Rank.FLOOD) {
       chain.subList(1, chain.size()).forEach(target -> wantTarget(target, weight));
     }
   }
 
   private boolean wantTarget(Name target, int weight) {
-    Turn order = weight == Turn.ORDERED.weight() ? Turn.ORDERED : Turn.MIDDLE;
+    Turn order = weight == Rank.PRELOADED ? Turn.ORDERED : Turn.MIDDLE;
     Zone home = Misses.source(replica.zones().snapshot(), target);
     return home != null && wanted(home.apex(), target, new Turn(order.level(), weight));
   }
@@ -572,7 +587,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
         full
             ? "it has its limit of "
                 + way(apex).maxNames()
-                + " names, so new ones push out those of the hosts that ask most, or are refused; raise it with `interisland resolver add`"
+                + " names, so new ones push out old ones, or are refused if all are preloaded; raise it with `interisland resolver add`"
             : null);
     show(FAILING_ALARM, apex, troubles.get(apex));
   }

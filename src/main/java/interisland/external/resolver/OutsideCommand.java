@@ -35,6 +35,13 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** What a leader has learnt, which is refused once another {@link Lead} has come. */
   record Led(long lead, OutsideCommand finding) implements OutsideCommand {}
 
+  /**
+   * A finding, which is refused if the name's override has reached further since the look began.
+   * Another gateway may have served it to the resolver before the leader knew of it.
+   */
+  record Judged(Name name, OverrideFilter.Reach reach, OutsideCommand finding)
+      implements OutsideCommand {}
+
   /** Each held name without a time of its own was confirmed at this time or later. */
   record Confirmed(Name apex, long at) implements OutsideCommand {}
 

@@ -96,12 +96,18 @@ final class OutsideZone {
   }
 
   /**
-   * When a name gives way: the heaviest first, and of those the oldest.
+   * When a name gives way: the heaviest first, and of those the longest unused.
    *
-   * @param weight the least {@link Turn#weight} of those who asked for it
-   * @param position that of the log entry that set the weight
+   * @param weight one of the three below. Rows of format 7 have those in between too
+   * @param position that of the log entry of its last use, or of the one that set the weight
    */
-  record Rank(int weight, long position) {}
+  record Rank(int weight, long position) {
+    static final int PRELOADED = 0;
+    static final int ORDINARY = 1;
+
+    /** The name of a host that floods the resolver, or one that no host has used. */
+    static final int FLOOD = Turn.HEAVIEST;
+  }
 
   final Name apex;
   final Entries entries;
@@ -162,8 +168,14 @@ final class OutsideZone {
   void used(Name name) {
     Entry entry = entries.get(name);
     if (entry != null
-        && (entry.usedAt == null || Math.abs(replica.time() - entry.usedAt) >= USE_STEP_MS)) {
-      entries.put(name, entry.used(replica.time()));
+        && (entry.usedAt == null
+            || entry.isUnused()
+            || Math.abs(replica.time() - entry.usedAt) >= USE_STEP_MS)) {
+      int weight = entry.rank.weight;
+      // A report names no host, so it cannot take a name out of a flood.
+      weight = weight == Rank.FLOOD && !entry.isUnused() ? weight : Math.min(weight, Rank.ORDINARY);
+      entries.put(name, entry.used(replica.time()).with(new Rank(weight, replica.position())));
+      partials.countUse(apex, name);
     }
   }
 

@@ -28,6 +28,21 @@ final class OverrideFilter {
     CONTRADICTION
   }
 
+  /** How far a name's override can have reached a resolver. Each doubts more than the last. */
+  enum Reach {
+    NONE,
+    /** The override has ended, and a cache may have it. */
+    CACHED,
+    SERVED;
+
+    static Reach of(StateContext replica, Name name, long elapsed) {
+      if (Overrides.has(replica.zones().snapshot(), name)) {
+        return SERVED;
+      }
+      return FormerOverrides.includes(replica.store(), name, elapsed) ? CACHED : NONE;
+    }
+  }
+
   private OverrideFilter() {}
 
   /**
@@ -60,6 +75,23 @@ final class OverrideFilter {
       StateContext replica, Name name, Verdict verdict, @Nullable Verdict held) {
     return repeatedSets(replica, name, verdict, replica.elapsed()).stream()
         .anyMatch(set -> held == null || !holds(held, set));
+  }
+
+  /**
+   * What may still be served of a name after a contradiction. Once the override has ended, hosts
+   * here would get the old records again, so the types in dispute are withdrawn.
+   */
+  static Verdict undisputed(StateContext replica, Name name, Verdict found, Verdict held) {
+    if (Overrides.has(replica.zones().snapshot(), name)) {
+      return held;
+    }
+    return Renewal.without(
+        name,
+        held,
+        repeatedSets(replica, name, found, replica.clock().elapsed()).stream()
+            .filter(set -> !holds(held, set))
+            .map(set -> set.getFirst().type())
+            .toList());
   }
 
   private static boolean holds(Verdict held, List<Rr> set) {

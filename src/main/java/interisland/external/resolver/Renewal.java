@@ -67,6 +67,18 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     return new Renewal(name, new Verdict(Verdict.Kind.EXISTS, records, List.of()), kept, times);
   }
 
+  /** A verdict that no longer speaks for these types. An alias or a denial then speaks for none. */
+  static Verdict without(Name name, Verdict held, List<Integer> types) {
+    SortedSet<Integer> known = types.contains(Type.CNAME) ? new TreeSet<>() : knownTypes(held);
+    known.removeAll(types);
+    Stream<Rr> kept =
+        held.records().stream().filter(each -> known.contains(each.type()) || isTime(each));
+    return new Verdict(
+        Verdict.Kind.EXISTS,
+        Stream.concat(kept, Stream.of(Verdict.knownTypes(name, known))).sorted().toList(),
+        List.of());
+  }
+
   /** Those of these types that a name which exists, and is no alias, was taken without. */
   static SortedSet<Integer> lacking(@Nullable Verdict held, List<Integer> types) {
     SortedSet<Integer> lacking = new TreeSet<>();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import interisland.dns.Name;
 import interisland.dns.Rr;
+import interisland.external.resolver.OutsideZone.Rank;
 import interisland.external.xfr.Server;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
@@ -73,7 +74,12 @@ public record WayOut(
    */
   private static final int HEAP_A_NAME = 1000;
 
-  private static final int LEAST_HEAVY_TICKETS = 128;
+  private static final int LEAST_HEAVY_TICKETS = 16;
+
+  /**
+   * Floods may keep one name in so many, since a whole site behind one cache looks like a flood.
+   */
+  private static final int NAMES_A_FLOODED = 16;
 
   public WayOut {
     types = Stream.concat(Stream.of(Type.A), types.stream()).distinct().toList();
@@ -134,9 +140,20 @@ public record WayOut(
     return new WayOut(apex, resolver, boundMs, minTtlS, maxNames, types, window, trustsAd, share);
   }
 
-  /** The least weight of a requester that has asked for a good part of the limit. */
-  int heavyWeight() {
-    return Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
+  /**
+   * The {@linkplain Rank#weight weight} of a name that is wanted in this turn, or by no host. A
+   * host floods the resolver once it has asked for a good part of the limit.
+   */
+  int weightOf(@Nullable Turn turn) {
+    int heavy = Turn.of(0, Math.max(maxNames / 4, LEAST_HEAVY_TICKETS)).weight();
+    return turn == null || turn.weight() >= heavy
+        ? Rank.FLOOD
+        : turn.isOrdered() ? Rank.PRELOADED : Rank.ORDINARY;
+  }
+
+  /** How many names of floods stay while ordinary ones can give way. */
+  int floodShare() {
+    return maxNames / NAMES_A_FLOODED;
   }
 
   /** The verdict on a name that is denied for every type. It speaks for no other. */

@@ -56,8 +56,8 @@ public final class FormerOverrides {
    * Whether a resolver's cache may have any of a name's former overrides, and so their denials of
    * other types.
    */
-  public static boolean includes(StateContext replica, Name name) {
-    return until(replica.store(), key(name)) >= replica.clock().elapsed();
+  public static boolean includes(Store store, Name name, long elapsed) {
+    return until(store, key(name)) >= elapsed;
   }
 
   private static byte[] key(Name name) {

@@ -11,11 +11,14 @@ import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * The names held on demand at or below one name, read a page at a time on the state loop.
@@ -54,11 +57,18 @@ public record HeldNames(StateContext replica, Name under, boolean onlyAbsent) {
       Verdict.Kind kind = verdict == null ? null : verdict.kind();
 
       boolean listed = zone == null || zone.whole() || kind != null;
-      if (listed && (!onlyAbsent || kind == Verdict.Kind.ABSENT)) {
+      if (listed
+          && (!onlyAbsent || (kind == Verdict.Kind.ABSENT && isDenied(zones, held.name())))) {
         names.add(new Held(held, kind, holding.usedAt(), holding.weeks()));
       }
     }
     return new Some(names, next == null ? null : HexFormat.of().formatHex(skipOthers(next)));
+  }
+
+  /** One zone's denial is not enough: the name may be another's apex, or be overridden. */
+  private boolean isDenied(Zones zones, Name name) {
+    Answer answer = Lookup.answer(zones, name, Type.A, replica.clock().now());
+    return answer.status() == Answer.Status.NXDOMAIN && answer.chain().size() == 1;
   }
 
   /** The first key from this one on that may be of a chosen name, or else the end of its zone. */

@@ -5,9 +5,9 @@ import interisland.base.store.Store;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Expiry;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.ask.Holdings.Holding;
-import interisland.replication.partial.ask.NameCount;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.zone.Zone;
@@ -26,19 +26,18 @@ final class UsageReview {
 
   private final StateContext replica;
   private final Usage usage;
-  private final NameCount count;
+  private final Expiry expiry;
+  private final Holdings holdings;
   private final PinWalk pinned;
-
-  /** From this node's config. It counts while the node leads. */
-  volatile long keepUnusedMs = Holdings.IDLE_MS;
 
   private long startedAt;
   private Usage.@Nullable Marks marks;
   private boolean daily;
   private byte[] from = Holdings.PREFIX;
 
-  UsageReview(StateContext replica, Usage usage, NameCount count, PinWalk pinned) {
-    this.count = count;
+  UsageReview(StateContext replica, Usage usage, Expiry expiry, PinWalk pinned) {
+    this.expiry = expiry;
+    holdings = expiry.holdings();
     this.pinned = pinned;
     this.replica = replica;
     this.usage = usage;
@@ -60,7 +59,7 @@ final class UsageReview {
     if (marks == null) {
       daily = now - startedAt >= Holdings.DAY_MS;
       startedAt = daily ? now : startedAt;
-      marks = daily ? usage.rotate(count.get()) : usage.takeNews();
+      marks = daily ? usage.rotate(holdings.count.get()) : usage.takeNews();
       from = Holdings.PREFIX;
     }
     if (marks == null) {
@@ -71,14 +70,13 @@ final class UsageReview {
     List<HeldName> idle = new ArrayList<>();
     for (Page.Row row : page.rows()) {
       Holding holding = Holding.of(row);
-      long unusedMs = now - holding.usedAt();
       long hash = holding.held().name().hash();
       if (marks.has(hash, false) || (marks.has(hash, true) && isWhole(holding.held().apex()))) {
-        if (holding.isUseNews(now)) {
+        if (expiry.isReadNews(holding, now)) {
           used.add(holding.held());
         }
       } else if (daily
-          && unusedMs > keepUnusedMs
+          && holdings.isUnused(holding.usedAt(), now)
           && role == ReplicatedLog.Role.LEADER
           && !pinned.keeps(holding.held().name())) {
         idle.add(holding.held());

@@ -3,8 +3,6 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownLimit;
-import interisland.base.health.Alarms;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -13,10 +11,7 @@ import interisland.dtn.stream.Transport;
 import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
-import interisland.federation.Federation;
-import interisland.federation.Party;
 import interisland.origin.zones.OwnZoneCommand;
-import interisland.origin.zones.OwnZones;
 import interisland.replication.partial.AnsweredNames;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialCommand;
@@ -25,7 +20,6 @@ import interisland.ticket.Island;
 import interisland.zone.Claim;
 import interisland.zone.Verdict;
 import interisland.zone.file.RecordText;
-import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Answer.Status;
 import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Lookup;
@@ -57,112 +51,7 @@ import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
-/** Earth is the way out for names under {@code earth.}, and Mars asks it. */
-class OutsideTest {
-  private static final Name APEX = Name.of("earth.");
-  private static final long BOUND_MS = 1_000_000;
-  private static final long DAY_MS = 86_400_000;
-
-  private final Island.World world = new Island.World();
-  private final Island earth = new Island(world, "earth");
-  private final Island mars = new Island(world, "mars");
-  private final ScriptedDialer dialer = new ScriptedDialer();
-  private final Federation federation =
-      new Federation(
-          List.of(new Party("earth", 1, Party.Kind.ISLAND, List.of(APEX, Name.ROOT), List.of())),
-          List.of());
-  private final Outside outside =
-      earth.replica.state.add(
-          new Outside(
-              earth.replica.state, earth.ledger, earth.partials, () -> federation, _ -> {}));
-  private final List<Rr> internet = new ArrayList<>();
-
-  /** Names, and names with a type, that get SERVFAIL. */
-  private final Set<String> broken = new HashSet<>();
-
-  OutsideTest() {
-    dialer.script = request -> List.of(resolve(request));
-    new Fetchers(earth.replica.state, outside, new DnsClient(dialer, Clock.systemUTC())).start();
-    earth.replica.state.add(
-        new OwnZones(
-            earth.replica.state,
-            earth.ledger,
-            () -> federation,
-            outside::boundChanged,
-            _ -> false));
-    open(100);
-    publish(
-        "www.earth. 5 IN A 10.0.0.1",
-        "www.earth. 5 IN MX 1 mail.test.",
-        "other.earth. 5 IN A 10.0.0.2",
-        "slow.earth. 3600 IN A 10.0.0.3");
-  }
-
-  private void open(int maxNames) {
-    open(APEX, maxNames);
-  }
-
-  private void open(Name apex, int maxNames) {
-    open(apex, maxNames, BOUND_MS);
-  }
-
-  private void open(Name apex, int maxNames, long boundMs) {
-    var way =
-        new WayOut(
-            apex,
-            new Server("192.0.2.53", 53, null),
-            boundMs,
-            60,
-            maxNames,
-            List.of(Type.AAAA, Type.MX));
-    earth.replica.await(earth.replica.state.propose(new OutsideCommand.Open(way)));
-  }
-
-  private void publish(String... records) {
-    internet.clear();
-    Stream.of(records).map(RecordText::parse).forEach(internet::add);
-  }
-
-  private Message resolve(Message request) {
-    Name name = Name.of(request.getQuestion().getName());
-    int type = request.getQuestion().getType();
-    if (broken.contains(name.toString()) || broken.contains(name + Type.string(type))) {
-      return ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of());
-    }
-    List<Rr> own = internet.stream().filter(record -> record.owner().equals(name)).toList();
-    // As for an alias whose target does not exist.
-    boolean denied = own.isEmpty() || own.getFirst().type() == Type.CNAME;
-    return ScriptedDialer.reply(
-        request,
-        denied ? Rcode.NXDOMAIN : Rcode.NOERROR,
-        own.stream().filter(record -> denied || record.type() == type).toList());
-  }
-
-  private void fetch(Island island, String... names) {
-    List<String> tickets = Stream.of(names).map(island::ask).toList();
-    world.scheduler.runFor(15_000);
-    assertThat(tickets).allMatch(island::isAnswered);
-  }
-
-  private void fetch(Island island, int type, String name) {
-    var ticket =
-        island.replica.await(island.desk.issue(Island.host(1), Name.of(name), type, false));
-    world.scheduler.runFor(15_000);
-    assertThat(island.isAnswered(ticket.id())).isTrue();
-  }
-
-  private Status status(String name, int type) {
-    return answer(name, type).status();
-  }
-
-  private Answer answer(String name, int type) {
-    return Lookup.answer(mars.zones.snapshot(), Name.of(name), type, world.clock.now());
-  }
-
-  private List<String> alarms() {
-    return earth.replica.state.alarms().active().stream().map(Alarms.Alarm::kind).toList();
-  }
-
+class OutsideTest extends WayOutRig {
   @Test
   void aDropRefusesNoTicketOnceItsNameIsWantedAgain() {
     Name name = Name.of("www.earth.");
@@ -706,14 +595,6 @@ class OutsideTest {
     assertThat(earth.zone("earth").verdict(name)).isEqualTo(before);
   }
 
-  private void override(String text) {
-    Rr record = RecordText.parse(text);
-    earth.replica.await(outside.fetchBeforeOverride(record.owner()));
-    earth.replica.await(
-        earth.replica.state.propose(
-            new PartialCommand.SetOverride(record.owner(), List.of(record))));
-  }
-
   @Test
   void aNameResolvesOnceAnOverrideThatRepeatedItHasEnded() {
     publish("time.earth. 300 IN A 10.7.7.7");
@@ -743,11 +624,6 @@ class OutsideTest {
     assertThat(status("www.earth.", Type.MX)).isEqualTo(Status.NODATA);
   }
 
-  private void endOverride(String name) {
-    earth.replica.await(
-        earth.replica.state.propose(new PartialCommand.SetOverride(Name.of(name), List.of())));
-  }
-
   @Test
   void aReplyThatRepeatsAnOverrideEndsTheAlarmOfAFailingResolver() {
     publish("time.earth. 5 IN A 10.0.0.9");
@@ -774,7 +650,7 @@ class OutsideTest {
 
     endOverride("time.earth.");
     world.scheduler.runFor(100_000);
-    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 30 IN A 10.0.0.9");
+    assertThat(status("time.earth.", Type.A)).isEqualTo(Status.UNKNOWN_TYPE);
     publish("time.earth. 5 IN A 10.0.0.9");
     world.scheduler.runFor(200_000);
     assertThat(mars.records("time.earth.")).containsExactly("time.earth. 60 IN A 10.0.0.9");
@@ -1350,11 +1226,6 @@ class OutsideTest {
     assertThat(mars.records("alias.earth.")).hasSize(2);
   }
 
-  private void want(String name, int earlierTickets) {
-    Turn turn = Turn.of(0, earlierTickets);
-    mars.replica.entry(() -> mars.partials.want(Name.of(name), Type.A, false, turn));
-  }
-
   @Test
   void theTicketOfANameThatNeverResolvesEndsThoughNoOtherIsAskedFor() {
     broken.add("never.earth.");
@@ -1445,32 +1316,51 @@ class OutsideTest {
     assertThat(earth.records("www.earth.")).last().asString().endsWith("10.0.0.2");
   }
 
-  @Test
-  void anAddressThatAFormerOverrideKeepsFromChangingIsStale() {
+  @ParameterizedTest
+  @CsvSource({
+    "A 10.0.0.1, A 10.7.7.7",
+    "CNAME other.earth., A 10.7.7.7",
+    "A 10.0.0.1, CNAME slow.earth.",
+    ", A 10.7.7.7"
+  })
+  void aNameThatMovedToItsEndedOverrideGivesNothingOld(String before, String after) {
+    String other = "other.earth. 5 IN A 10.0.0.2";
+    publish(other, before == null ? other : "www.earth. 5 IN " + before);
     fetch(mars, "www.earth.", "other.earth.");
-    override("www.earth. 300 IN A 10.7.7.7");
-    publish("www.earth. 5 IN A 10.7.7.7", "other.earth. 5 IN A 10.0.0.2");
+    override("www.earth. 300 IN " + after);
+    publish("www.earth. 5 IN " + after, other);
     endOverride("www.earth.");
     world.scheduler.runFor(75_000);
-    assertThat(List.of(earth, mars)).allMatch(island -> island.lookUp("www.earth.").stale());
+    assertThat(List.of(earth, mars))
+        .allMatch(island -> island.lookUp("www.earth.").status() == Status.UNKNOWN_TYPE);
     assertThat(mars.lookUp("other.earth.").stale()).isFalse();
 
     Rr soa = earth.zone("earth").soa();
     world.scheduler.runFor(200_000);
     assertThat(earth.zone("earth").soa()).isEqualTo(soa);
+
+    world.skippedMs += DAY_MS;
+    world.scheduler.runFor(200_000);
+    assertThat(mars.records("www.earth.")).first().isEqualTo("www.earth. 60 IN " + after);
   }
 
   @Test
-  @KnownLimit("moved-to-its-override")
-  void aNameThatMovedToTheAddressOfItsOverrideHasItOnceThatHasEnded() {
-    fetch(mars, "www.earth.");
-    override("www.earth. 300 IN A 10.7.7.7");
-    publish("www.earth. 5 IN A 10.7.7.7");
-    endOverride("www.earth.");
-    world.scheduler.runFor(3_600_000);
-    assertThat(mars.records("www.earth."))
-        .as("moved-to-its-override")
-        .containsExactly("www.earth. 60 IN A 10.7.7.7");
+  void aDenialThatAnOverrideOvertakesIsNotStored() {
+    Name name = Name.of("www.earth.");
+    var set = new PartialCommand.SetOverride(name, List.of(RecordText.parse(name + " 9 TXT x")));
+    Rr ours = Objects.requireNonNull(Overrides.denial(earth.zones.snapshot(), name));
+    dialer.script =
+        request -> {
+          // Another gateway serves the override as soon as it is in the log.
+          var _ = earth.replica.state.propose(set);
+          Message reply = ScriptedDialer.reply(request, Rcode.NOERROR, List.of());
+          reply.addRecord(ours.toDnsjava(), Section.AUTHORITY);
+          return List.of(reply);
+        };
+    mars.ask("www.earth.");
+    world.scheduler.runFor(15_000);
+
+    assertThat(status("www.earth.", Type.A)).isEqualTo(Status.MISS);
   }
 
   @ParameterizedTest

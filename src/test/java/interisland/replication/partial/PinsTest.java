@@ -132,6 +132,27 @@ class PinsTest {
   }
 
   @Test
+  void aNameThatIsKeptForLongGetsTheTargetOfItsNewAlias() {
+    new Island(world, "luna").create("luna.", "depot.luna. 60 IN A 10.0.0.2");
+    mars.partials.keepUnused(100);
+    pass(60);
+    earth.edit("earth.", "+other.earth. 60 IN CNAME depot.luna.");
+    world.scheduler.runFor(10_000);
+    assertThat(mars.records("other.earth")).hasSize(2);
+  }
+
+  @Test
+  void anApexIsNotAbsentThoughTheZoneAboveDeniesIt() {
+    earth.create("clinic.earth.", "clinic.earth. 60 IN A 10.0.0.7");
+    pin("clinic.earth");
+    world.settle();
+    assertThat(new HeldNames(mars.replica.state, Name.ROOT, true).read(null).names())
+        .extracting(held -> held.name().name().toString())
+        .contains("other.earth.")
+        .doesNotContain("clinic.earth.");
+  }
+
+  @Test
   void onlyLookupsCountAsWeeksOfUse() {
     for (int day = 0; day < 25; day++) {
       mars.partials.usage().accept(Name.of("other.earth").hash());

@@ -11,6 +11,7 @@ import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Delegations;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
 import java.util.Set;
@@ -118,12 +119,42 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
     }
   }
 
-  /** Tells the origin that a held name was preloaded. Repeats in a blackout cannot pile up. */
+  /** Tells the origin that a held name was preloaded. */
   public void reportOrder(String island, Name name) {
+    report(island, name, Turn.ORDERED);
+  }
+
+  /** Repeats in a blackout cannot pile up. */
+  private void report(String island, Name name, Turn turn) {
     Origin origin = origins.apply(island);
     if (origin.unsent.size() < MAX_QUEUE_FOR_REPORTS + holdings.count.get()) {
-      origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, Turn.ORDERED));
+      origin.unsent.add(NameRequest.of(NameRequest.Kind.FOLLOW, name, turn));
     }
+  }
+
+  /** Whether it is worth a command to say that a lookup has read the name. It changes nothing. */
+  public boolean isReadNews(Holding holding, long now) {
+    return holding.isUseNews(now) || (holding.weeks() == 0 && mayBePushed(holding));
+  }
+
+  /**
+   * A lookup has read the name. If it may have been pushed, it is followed, since only that keeps
+   * it at its origin. The request waits for the link, unlike a {@linkplain #reportUse report}.
+   */
+  public void read(HeldName held) {
+    Holding holding = holdings.get(held);
+    if (holding != null && isReadNews(holding, replica.elapsed())) {
+      holdings.countWeek(holding);
+      use(held);
+      if (holding.stage() != Stage.ORDERED && mayBePushed(holding)) {
+        report(holding.origin(), held.name(), Turn.CLAIM);
+      }
+    }
+  }
+
+  private boolean mayBePushed(Holding holding) {
+    Zone zone = replica.zones().snapshot().get(holding.held().apex());
+    return zone != null && Delegations.isShared(zone) && !holding.origin().equals(replica.island());
   }
 
   public void use(HeldName held) {

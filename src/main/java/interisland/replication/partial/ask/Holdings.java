@@ -31,6 +31,7 @@ public final class Holdings {
   static final long GRAIN_MS = 7 * DAY_MS;
 
   public static final byte[] PREFIX = PartialTable.HELD.key().toBytes();
+  private static final byte[] KEEP_UNUSED = PartialTable.KEEP_UNUSED.key().toBytes();
 
   /** How far a name's {@link Expiry} has got. The order is part of the disk format. */
   enum Stage {
@@ -58,7 +59,8 @@ public final class Holdings {
   /**
    * One row.
    *
-   * @param weeks in how many weeks, after the one in which it came, a lookup has read the name
+   * @param weeks in how many weeks a lookup has read the name. The one in which it came counts only
+   *     in a shared zone
    */
   public record Holding(HeldName held, long usedAt, String origin, Stage stage, long weeks) {
     @SuppressWarnings("EnumOrdinal") // the order is the format
@@ -157,13 +159,25 @@ public final class Holdings {
         new Holding(holding.held, holding.usedAt, holding.origin, stage, holding.weeks).value());
   }
 
-  /** Counts a week of use, unless the name's last use is too recent. */
-  public void countUse(HeldName held, long now) {
-    Holding row = get(held);
-    if (row != null && row.isUseNews(now)) {
-      store.put(
-          key(held), new Holding(held, row.usedAt, row.origin, row.stage, row.weeks + 1).value());
-    }
+  void countWeek(Holding row) {
+    store.put(
+        key(row.held),
+        new Holding(row.held, row.usedAt, row.origin, row.stage, row.weeks + 1).value());
+  }
+
+  /** For how long an unused name stays. */
+  public long keepUnusedMs() {
+    byte[] row = store.get(KEEP_UNUSED);
+    return row == null ? IDLE_MS : new ByteReader(row).varint();
+  }
+
+  public void keepUnused(long ms) {
+    store.put(KEEP_UNUSED, new ByteWriter().varint(ms).toBytes());
+  }
+
+  /** Whether a name that was last used then may go now. Both are elapsed times. */
+  public boolean isUnused(long usedAt, long now) {
+    return now - usedAt > IDLE_MS && now - usedAt > keepUnusedMs();
   }
 
   /** Visits the rows of those names that have one. Neighbours are read in one scan. */

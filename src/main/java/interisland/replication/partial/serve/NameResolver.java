@@ -20,6 +20,11 @@ public interface NameResolver {
     return true;
   }
 
+  /** Whether a name is among the last to be pushed out. It changes nothing. */
+  default boolean isPreloaded(Name name) {
+    return false;
+  }
+
   /** What the zone would say of a name that does not exist. It changes nothing. */
   default Verdict denial(Name apex, Name name) {
     return new Verdict(Verdict.Kind.ABSENT, List.of(), List.of());
@@ -31,10 +36,7 @@ public interface NameResolver {
   /** Called in a command to move the serials of all its zones this far on. */
   default void leap(int leap) {}
 
-  /**
-   * Called in a command when an island asks for a name, or says that it uses it. It changes no
-   * state.
-   */
+  /** Called in a command when an island asks for a name, or says that it uses it. */
   default void used(Name name) {}
 
   /** As {@link #used}, for names that are known only by their {@linkplain Name#tag tags}. */

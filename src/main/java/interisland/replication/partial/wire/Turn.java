@@ -6,8 +6,7 @@ package interisland.replication.partial.wire;
  * so requesters take turns though nothing is kept for each.
  *
  * @param level lower goes first
- * @param weight the bit length of its requester's count of recent tickets. Where there is no room
- *     for a name, a heavier one gives way
+ * @param weight the bit length of its requester's count of tickets, or 0 for an operator's order
  */
 public record Turn(int level, int weight) {
   /** A requester's first name. The levels before it are for names that many await. */
@@ -25,6 +24,9 @@ public record Turn(int level, int weight) {
   /** For a report of use, which may go as a tag. */
   public static final Turn REPORT = new Turn(LEVELS - 1, HEAVIEST - 1);
 
+  /** For a report of use that must go by name, as it makes a subscription of a pushed name. */
+  public static final Turn CLAIM = new Turn(LEVELS - 1, HEAVIEST - 2);
+
   /** For a repair, which holds up all of its zone's names. */
   public static final Turn URGENT = new Turn(0, 0);
 
@@ -36,7 +38,7 @@ public record Turn(int level, int weight) {
 
   /** The turn of a new ticket, whose address already has these pending, and had these lately. */
   public static Turn of(long pending, long recent) {
-    return new Turn(Math.min(FIRST + bits(pending), LEVELS - 2), bits(recent));
+    return new Turn(Math.min(FIRST + bits(pending), LEVELS - 2), Math.max(1, bits(recent)));
   }
 
   /** The turn of a name that many requesters wait for. Each doubling of them gains a level. */
@@ -47,6 +49,11 @@ public record Turn(int level, int weight) {
   /** Whether a host needs the name. A host that awaits as many as an order has a weight. */
   public boolean showsUse() {
     return !equals(ORDERED) && !equals(LAST);
+  }
+
+  /** Whether an operator is among those who want the name. */
+  public boolean isOrdered() {
+    return weight == ORDERED.weight;
   }
 
   public Turn best(Turn other) {
