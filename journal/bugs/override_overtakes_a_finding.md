@@ -8,4 +8,4 @@ Found by seed 30300469, at 0df4812a.
 
 **Test.** `OutsideTest.aFindingThatAnOverrideOvertakesIsNotStored`.
 
-**Not covered.** An override's denial of other types is still judged only by the leader. It can be believed in that same moment, and only for a name that is not held yet.
+An override's denial of other types had the same gap: see [J3](override_overtakes_a_denial.md).

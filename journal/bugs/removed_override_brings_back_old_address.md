@@ -12,7 +12,9 @@ Script: `removed_override_brings_back_old_address`, and KO19. Found by an indepe
 
 **Cost.** Behind a resolver that does ask a gateway, a right address is marked stale while its cache has the ended override.
 
-**What is left.** The new address is still not stored for the override's TTL and a day. Storing it on a witnessed look was weighed and rejected: a cache keeps each type apart, so it can have the override's address beside real denials, and the override would leave the island. For the same reason, a name that was pinned before it could be fetched stays `refused` elsewhere.
+The old address is [no longer served](ended_override_serves_old_address_as_stale.md), and the tests named here went with that change.
+
+**What was left.** The new address is still not stored for the override's TTL and a day. Storing it on a witnessed look was weighed and rejected: a cache keeps each type apart, so it can have the override's address beside real denials, and the override would leave the island. For the same reason, a name that was pinned before it could be fetched stays `refused` elsewhere.
 
 `OutsideTest.aNameThatMovedToTheAddressOfItsOverrideHasItOnceThatHasEnded` is expected to fail, as `moved-to-its-override`. Three more ways were weighed, and none was built:
 
