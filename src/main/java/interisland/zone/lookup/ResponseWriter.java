@@ -28,6 +28,7 @@ final class ResponseWriter implements RecordSink {
   private static final int FIRST_COUNT_AT = 6;
   private static final int PACKED_SOAS = 256;
   private static final int GOLDEN = 0x9e3779b9;
+  private static final byte[] NO_HOSTS_NAME = {7, 'i', 'n', 'v', 'a', 'l', 'i', 'd', 0};
 
   /**
    * Stands for the count of targets until a name needs them listed. Most replies have no such name.
@@ -163,11 +164,19 @@ final class ResponseWriter implements RecordSink {
     at += packed.length();
   }
 
-  /** Adds a TXT record at the question's name, with one short string. */
+  /**
+   * Adds a TXT record with one short string. It never matches the question, since systemd-resolved
+   * takes its answer from any section.
+   */
   void note(byte[] text) {
     if (at <= limit) {
       reserve(0);
-      u16(POINTER | Query.HEADER_BYTES);
+      int asked = Wire.u16(bytes, Query.HEADER_BYTES + questionBytes);
+      if (asked == Type.TXT || asked == Type.ANY) {
+        raw(NO_HOSTS_NAME, 0, NO_HOSTS_NAME.length);
+      } else {
+        u16(POINTER | Query.HEADER_BYTES);
+      }
       int start = fields(Type.TXT, DClass.IN, 0);
       bytes[at++] = (byte) text.length;
       raw(text, 0, text.length);

@@ -245,6 +245,12 @@ class ResponderTest {
     assertThat(rig.outcome).isEqualTo(Outcome.STALE);
     assertThat(section(reply, ANSWER)).hasSize(2).allMatch(text -> text.contains(" 30 IN "));
     assertThat(section(reply, ADDITIONAL)).contains("moon.earth. 0 IN TXT \"stale age=102s\"");
+    for (String type : List.of("TXT", "ANY")) {
+      assertThat(section(rig.ask("base.luna.", type), ADDITIONAL))
+          .as("the mark is no answer to the question")
+          .filteredOn(text -> text.contains("stale"))
+          .containsExactly("invalid. 0 IN TXT \"stale age=102s\"");
+    }
   }
 
   @Test
