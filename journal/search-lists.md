@@ -68,3 +68,17 @@ It replaces the rule about repeats. Entries must now live for a minute, so a new
 
 An independent check found a cost in ordinary use. A name such as `www.shop.earth` is often an alias of `www.shop.earth.cdn.earth`. Unbound's retries in a short outage took the count to 15, and it then asked for the target by name: four lookups failed over 24 s, after the name had come.
 Forgetting a failure once its name is answered would cost every lookup a read of the table, and would let through a slow host that is still on its way. So an answer that leads to such a target cancels the tries of that one pair.
+
+## In 0.8: only a known wildcard's answer is withheld
+
+Withholding every fetched name failed real ones: a miss of `shop.com` failed the held `shop.com.au` for all hosts behind one cache. So the guard now needs to know that a wildcard made the answer.
+
+| question | chosen | lost |
+|---|---|---|
+| How does a partial replica know? | The origin adds a note to a wildcard's verdict. Older versions pass it on unread. | A list of search domains in the config: a new option, and wrong by default. |
+| How does a gateway that passes lookups on know? | It tells the peer that the query follows a failure, and the peer withholds. | A mark in the peer's reply, which a gateway that has yet to switch would pass to the host. |
+| What arms the guard? | Any query that the data does not answer at once, noted as it is looked up. | Every refusal: `db.prod` is rightly refused as in no zone, and `db.prod.tharsis` must then be answered. |
+
+A held miss that ends in NXDOMAIN disarms the guard, since the search list is then right to go on.
+
+**Cost.** Outside names have no mark, nor have names that were fetched from an origin at 0.7, until they change or are fetched again. A search domain among those can lead a host to a wildcard's address. The brief's promise to answer a held name comes first. A query that an overloaded gateway drops unread arms nothing.

@@ -45,7 +45,28 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int AUTHENTIC = 204;
 
+  /**
+   * In place of a {@link #CONFIRMED_AT} record's type: a wildcard made the verdict. In place of the
+   * time stands the length of the name above that wildcard. Earlier versions pass it on, and ignore
+   * it.
+   */
+  public static final int FROM_WILDCARD = 205;
+
   public static final int EVERY_TYPE = 0;
+
+  public static Rr fromWildcard(Name name, int encloserLength) {
+    return confirmedAt(name, FROM_WILDCARD, encloserLength);
+  }
+
+  /** See {@link #FROM_WILDCARD}. It is 0 if no wildcard is known to have made the verdict. */
+  public int wildcardEncloser() {
+    for (Rr record : records) {
+      if (record.type() == CONFIRMED_AT && confirmedType(record.data(), 0) == FROM_WILDCARD) {
+        return (int) confirmedTime(record.data(), 0);
+      }
+    }
+    return 0;
+  }
 
   public static Rr authentic(Name name) {
     return confirmedAt(name, AUTHENTIC, 0);

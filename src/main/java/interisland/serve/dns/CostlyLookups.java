@@ -41,7 +41,12 @@ final class CostlyLookups {
   private static final long KEPT_S = 10;
 
   private record Waiting(
-      Query query, View view, long now, long deadline, CompletableFuture<byte[]> reply) {}
+      Query query,
+      Host host,
+      View view,
+      long now,
+      long deadline,
+      CompletableFuture<byte[]> reply) {}
 
   private final Executor thread;
   private final QueryProcessor respondent;
@@ -85,11 +90,12 @@ final class CostlyLookups {
   CompletableFuture<byte[]> answer(
       Query query, View view, long now, InetAddress client, QueryProcessor caller) {
     long deadline = nanos.getAsLong() + (query.overTcp() ? TCP_PATIENCE : UDP_PATIENCE).toNanos();
-    Waiting lookup = new Waiting(query.copy(), view, now, deadline, new CompletableFuture<>());
-    if (admit(Host.of(client), lookup)) {
+    Waiting lookup =
+        new Waiting(query.copy(), Host.of(client), view, now, deadline, new CompletableFuture<>());
+    if (admit(lookup.host, lookup)) {
       thread.execute(this::answerNext);
     } else {
-      caller.tooCostly(query);
+      caller.tooCostly(query, lookup.host);
       lookup.reply.complete(caller.take());
     }
     return lookup.reply;
@@ -127,7 +133,7 @@ final class CostlyLookups {
   private void answerNext() {
     Waiting lookup = next();
     if (nanos.getAsLong() - lookup.deadline > 0) {
-      respondent.tooCostly(lookup.query);
+      respondent.tooCostly(lookup.query, lookup.host);
     } else {
       respondent.respondAtAnyCost(lookup.query, lookup.view, lookup.now);
     }

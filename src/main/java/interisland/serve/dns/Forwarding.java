@@ -8,6 +8,8 @@ import interisland.cluster.fence.Fence;
 import interisland.cluster.fence.PassedQuery;
 import interisland.cluster.state.View;
 import interisland.ticket.Host;
+import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import interisland.zone.lookup.Query;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -27,6 +29,12 @@ final class Forwarding {
   private static final long OWN_VIEW_MS = 250;
 
   private static final byte[] NO_ANSWER = {};
+
+  // The flags in the first byte of a passed query.
+  private static final int OVER_TCP = 1;
+
+  /** The peer does not know what has failed for the host here. See {@link SearchLists}. */
+  private static final int FOLLOWS_FAILURE = 2;
 
   private final Fence fence;
   private final Allowance allowance;
@@ -63,40 +71,42 @@ final class Forwarding {
   }
 
   /** Wraps a query for {@link Fence#pass}. Its client's address and any key have been checked. */
-  PassedQuery wrap(byte[] message, InetAddress client, boolean tcp, Consumer<byte[]> reply) {
+  PassedQuery wrap(byte[] message, Query parsed, InetAddress client, Consumer<byte[]> reply) {
+    boolean tcp = parsed.overTcp();
+    boolean searched = searchLists.followsFailure(parsed, Host.of(client));
     return new PassedQuery(
-        pack(message, client, tcp),
+        pack(message, client, (tcp ? OVER_TCP : 0) | (searched ? FOLLOWS_FAILURE : 0)),
         answer -> {
-          counters.add(Counters.Event.PASSED, answer.length == 0 ? 0 : 1);
-          reply.accept(answer.length == 0 ? answer : screened(message, client, tcp, answer));
+          if (answer.length > 0) {
+            counters.add(Counters.Event.PASSED, 1);
+            noteIfFailed(message, Host.of(client), tcp, QueryProcessor.rcode(answer));
+          }
+          reply.accept(answer);
         });
   }
 
-  private static byte[] pack(byte[] message, InetAddress client, boolean tcp) {
+  private static byte[] pack(byte[] message, InetAddress client, int flags) {
     byte[] address = client.getAddress();
     ByteBuffer passed = ByteBuffer.allocate(2 + address.length + message.length);
-    return passed
-        .put((byte) (tcp ? 1 : 0))
-        .put((byte) address.length)
-        .put(address)
-        .put(message)
-        .array();
+    return passed.put((byte) flags).put((byte) address.length).put(address).put(message).array();
   }
 
-  /**
-   * The peer does not know what has failed for this host here, and its answer does not say whether
-   * it is a wildcard's.
-   */
-  private byte[] screened(byte[] message, InetAddress client, boolean tcp, byte[] answer) {
-    query.parse(message, 0, message.length, tcp);
-    int rcode = QueryProcessor.rcode(answer);
-    if (rcode == Rcode.SERVFAIL) {
-      searchLists.failed(query, Host.of(client));
-    } else if (rcode == Rcode.NOERROR && searchLists.withholds(query, Host.of(client))) {
-      respondent.responder.failAsSearched(query);
-      return respondent.take();
+  /** The host's next query comes here, and may be passed to another peer, or to none. */
+  private void noteIfFailed(byte[] message, Host host, boolean tcp, int rcode) {
+    if (rcode == Rcode.SERVFAIL || rcode == Rcode.REFUSED) {
+      query.parse(message, 0, message.length, tcp);
+      if (rcode == Rcode.SERVFAIL || !isInNoZone()) {
+        var _ = searchLists.withholds(query, host); // counts the try, if it follows a failure
+        searchLists.failed(query, host);
+      }
     }
-    return answer;
+  }
+
+  /** Such a refusal is the name's answer, after which the search list is right to go on. */
+  private boolean isInNoZone() {
+    return !fence.passesAll()
+        && Lookup.answer(fence.latest().zones(), query.name(), query.type(), clock.now()).status()
+            == Answer.Status.REFUSED;
   }
 
   /**
@@ -106,11 +116,16 @@ final class Forwarding {
    * @param mayWait whether it may wait for this node's own view, should no peer answer
    */
   PassedQuery wrap(
-      byte[] message, ReturnAddress from, UdpSocket outlet, Runnable back, boolean mayWait) {
+      byte[] message,
+      Query parsed,
+      ReturnAddress from,
+      UdpSocket outlet,
+      Runnable back,
+      boolean mayWait) {
     return wrap(
         message,
+        parsed,
         from.remote().getAddress(),
-        false,
         reply -> {
           back.run();
           if (reply.length == 0 && mayWait && admitsWaiter()) {
@@ -132,7 +147,7 @@ final class Forwarding {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     reply.thenAccept(bytes -> send(bytes, message, from, outlet));
     loop.schedule(OWN_VIEW_MS, () -> reply.complete(NO_ANSWER));
-    byte[] packed = pack(message, from.remote().getAddress(), false);
+    byte[] packed = pack(message, from.remote().getAddress(), 0);
     fence
         .read()
         .thenAcceptAsync(
@@ -145,14 +160,15 @@ final class Forwarding {
   }
 
   private void send(byte[] reply, byte[] message, ReturnAddress to, UdpSocket outlet) {
-    if (outlet.queue(to, reply.length == 0 ? refusal(message) : reply)) {
+    if (outlet.queue(to, reply.length == 0 ? refusal(message, to.remote().getAddress()) : reply)) {
       loop.execute(outlet::flush);
     }
   }
 
   /** The reply to a UDP query that no peer answered, so that the client tries another node. */
-  byte[] refusal(byte[] message) {
+  byte[] refusal(byte[] message, InetAddress client) {
     query.parse(message, 0, message.length, false);
+    searchLists.failed(query, Host.of(client));
     respondent.notCurrent(query);
     return respondent.take();
   }
@@ -170,11 +186,12 @@ final class Forwarding {
   private void answer(PassedQuery passed, View view) {
     byte[] bytes = passed.bytes();
     int start = 2 + bytes[1];
-    query.parse(bytes, start, bytes.length - start, bytes[0] == 1);
+    query.parse(bytes, start, bytes.length - start, (bytes[0] & OVER_TCP) != 0);
     long now = clock.now();
     CompletableFuture<byte[]> later = null;
     InetAddress client = address(Arrays.copyOfRange(bytes, 2, start));
-    if (!respondent.respond(query, view, now, () -> Host.of(client))) {
+    boolean searched = (bytes[0] & FOLLOWS_FAILURE) != 0;
+    if (!respondent.respondForPeer(query, view, now, Host.of(client), searched)) {
       later =
           respondent.wasCostly()
               ? costly.answer(query, view, now, client, respondent)

@@ -55,11 +55,11 @@ final class HandOver {
         Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
         if (missRoom.takeFor(host, catchingUp)) {
           Runnable back = () -> missRoom.giveBack(host, System.nanoTime() - began);
-          misses.add(wrap(batch, slot, back, missRoom.placesOf(host) <= FEW_MISSES));
+          misses.add(wrap(batch, slot, query, back, missRoom.placesOf(host) <= FEW_MISSES));
           continue;
         }
       } else if (lookupRoom.take(1, catchingUp) == 1) {
-        lookups.add(wrap(batch, slot, lookupBack, true));
+        lookups.add(wrap(batch, slot, query, lookupBack, true));
         continue;
       } else if (answerer.forwarding.admitsWaiter()) {
         answerer.forwarding.awaitOwnView(batch.copy(slot), batch.envelope(slot), socket);
@@ -78,7 +78,9 @@ final class HandOver {
         == Responder.Outcome.MISS;
   }
 
-  private PassedQuery wrap(DatagramBatch batch, int slot, Runnable back, boolean mayWait) {
-    return answerer.forwarding.wrap(batch.copy(slot), batch.envelope(slot), socket, back, mayWait);
+  private PassedQuery wrap(
+      DatagramBatch batch, int slot, Query query, Runnable back, boolean mayWait) {
+    return answerer.forwarding.wrap(
+        batch.copy(slot), query, batch.envelope(slot), socket, back, mayWait);
   }
 }

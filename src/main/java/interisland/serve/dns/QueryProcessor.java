@@ -36,9 +36,14 @@ final class QueryProcessor {
   /** Gives the host of the last query that {@link #respond} took. */
   private @Nullable Supplier<Host> asker;
 
+  /** Whether the query follows a failure that only the gateway which passed it on has seen. */
+  private boolean searched;
+
   QueryProcessor(Uses used, SearchLists searchLists, Counters counters) {
     this.responder =
-        new Responder(used, query -> asker != null && searchLists.withholds(query, asker.get()));
+        new Responder(
+            used,
+            query -> searched || (asker != null && searchLists.withholds(query, asker.get())));
     this.searchLists = searchLists;
     this.counters = counters;
     hits = used.hits();
@@ -48,7 +53,7 @@ final class QueryProcessor {
    * Writes the reply to a query, unless it is a miss or costly.
    *
    * @param view null if the fence refused the read
-   * @param host is asked for only by a failure, or an answer that may be a wildcard's
+   * @param host is asked for only by a failure, or a wildcard's answer
    * @return whether it wrote one
    */
   boolean respond(Query query, @Nullable View view, long now, Supplier<Host> host) {
@@ -56,12 +61,22 @@ final class QueryProcessor {
       asker = host; // a UDP worker always gives the same, and so skips the collector's barrier
     }
     boolean written = write(query, view, now, true);
-    if (written && rcode(responder.bytes()) == Rcode.SERVFAIL) {
+    if (view == null || (written ? rcode(responder.bytes()) == Rcode.SERVFAIL : !wasCostly())) {
       searchLists.failed(query, host.get());
-    } else if (view != null && isAnswered() && responder.longerTarget() != 0) {
+    } else if (isAnswered() && responder.longerTarget() != 0) {
       searchLists.led(query, responder.longerTarget(), host.get());
     }
     return written;
+  }
+
+  /** As {@link #respond}, for a peer, which says whether to withhold a wildcard's answer. */
+  boolean respondForPeer(Query query, View view, long now, Host host, boolean followsFailure) {
+    searched = followsFailure;
+    try {
+      return respond(query, view, now, () -> host);
+    } finally {
+      searched = false;
+    }
   }
 
   private boolean isAnswered() {
@@ -115,7 +130,8 @@ final class QueryProcessor {
     return true;
   }
 
-  void tooCostly(Query query) {
+  void tooCostly(Query query, Host host) {
+    searchLists.failed(query, host);
     counters.add(Counters.Event.SHED, 1);
     responder.fail(
         query,

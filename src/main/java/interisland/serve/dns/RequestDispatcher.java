@@ -128,6 +128,7 @@ public final class RequestDispatcher {
     }
     return orFailure(
         query,
+        client,
         fence
             .readPromptly()
             .thenComposeAsync(
@@ -162,19 +163,20 @@ public final class RequestDispatcher {
   private CompletableFuture<byte[]> pass(
       byte[] message, Query query, SignedRequests.Replies replies) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    fence.pass(
-        List.of(forwarding.wrap(message, replies.client(), replies.overTcp(), answer::complete)));
+    fence.pass(List.of(forwarding.wrap(message, query, replies.client(), answer::complete)));
     return answer.thenCompose(
         reply ->
             reply.length == 0 && replies.overTcp()
                 ? waitAndRespond(query, replies.client())
                 : CompletableFuture.completedFuture(
-                    reply.length == 0 ? forwarding.refusal(message) : reply));
+                    reply.length == 0 ? forwarding.refusal(message, replies.client()) : reply));
   }
 
-  private CompletableFuture<byte[]> orFailure(Query query, CompletableFuture<byte[]> reply) {
+  private CompletableFuture<byte[]> orFailure(
+      Query query, InetAddress client, CompletableFuture<byte[]> reply) {
     return reply.exceptionallyAsync(
         failure -> {
+          searchLists.failed(query, Host.of(client));
           respondent.failed(query, failure);
           return respondent.take();
         },

@@ -38,21 +38,35 @@ final class SearchLists {
     this.nanos = nanos;
   }
 
-  /** Notes that a host is being told SERVFAIL. */
+  /**
+   * Notes a query that the data does not answer at once: it misses, is held, or is refused. A
+   * resolver goes on to its search list after silence too.
+   */
   void failed(Query query, Host host) {
-    count(host.hash(query.hash()), millis(), LONGEST_WAIT_MS);
+    count(host.hash(query.hash()), millis(), LONGEST_WAIT_MS, 1);
+  }
+
+  /** Notes that a query which {@link #failed} has counted gets its failure only now. */
+  void failedLate(Query query, Host host) {
+    count(host.hash(query.hash()), millis(), LONGEST_WAIT_MS, 0);
+  }
+
+  /** Notes that a name has turned out not to exist, so that the search list is right to go on. */
+  void denied(Query query, Host host) {
+    long hash = host.hash(query.hash());
+    entries.updateAndGet(slotFor(hash, millis()), entry -> isOf(entry, hash) ? 0 : entry);
   }
 
   /**
    * Notes that a host is being told that this name is an alias of a longer one, with that hash. A
-   * cache then asks for the target, and means it, so it owes no more tries.
+   * cache then asks for the target, and means it. A pair with no tries stands for that.
    */
   void led(Query query, long target, Host host) {
     long shorter = host.hash(query.hash());
     if (find(shorter) != 0) {
       long pair = pair(shorter, target, host);
       int now = millis();
-      entries.set(slotFor(pair, now), entry(pair, MOST_TRIES, now));
+      entries.set(slotFor(pair, now), entry(pair, 0, now));
     }
   }
 
@@ -84,20 +98,23 @@ final class SearchLists {
           }
           long pair = pair(shorter, query.hash(), host);
           long withheld = find(pair);
+          if (tries(withheld) == 0 && age(withheld, now) <= LONGEST_WAIT_MS) {
+            return false;
+          }
           long since = age(failure, now);
           long waited = Math.min(since, age(withheld, now));
           int tries = age(withheld, now) <= since ? tries(withheld) : 0;
           boolean follows =
               since <= USUAL_MS || (tries < tries(failure) && waited <= LONGEST_WAIT_MS);
           if (follows && counts) {
-            count(pair, now, since);
+            count(pair, now, since, 1);
           }
           return follows;
         });
   }
 
-  /** Adds a try, to those before it if the last of them is no older than this. */
-  private void count(long hash, int now, long withinMs) {
+  /** Adds tries, to those before it if the last of them is no older than this. */
+  private void count(long hash, int now, long withinMs, int more) {
     int slot;
     long old;
     int before;
@@ -105,7 +122,7 @@ final class SearchLists {
       slot = slotFor(hash, now);
       old = entries.get(slot);
       before = isOf(old, hash) && age(old, now) <= withinMs ? tries(old) : 0;
-    } while (!entries.compareAndSet(slot, old, entry(hash, before + 1, now)));
+    } while (!entries.compareAndSet(slot, old, entry(hash, Math.max(1, before + more), now)));
   }
 
   /** The slot that has this hash, or else the one with the oldest entry. */

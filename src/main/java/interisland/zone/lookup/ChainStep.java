@@ -45,6 +45,9 @@ final class ChainStep {
   /** See {@link Verdict#AUTHENTIC}. */
   boolean authentic;
 
+  /** For a partial replica: see {@link Verdict#wildcardEncloser}. */
+  int wildcardEncloser;
+
   /** Starts on the name that has been written to {@link #name}. */
   void start(int nameLength, long nameHash) {
     length = nameLength;
@@ -55,6 +58,7 @@ final class ChainStep {
     repeats = false;
     ownAgeMs = 0;
     authentic = false;
+    wildcardEncloser = 0;
   }
 
   /** Selects the set of a type, or for ANY the first set, and says whether there is one. */
@@ -97,17 +101,20 @@ final class ChainStep {
   }
 
   /**
-   * Sets {@link #authentic}, and {@link #ownAgeMs} for a type, by the origin's clock. It leaves
-   * nothing selected.
+   * Sets {@link #authentic}, {@link #wildcardEncloser}, and {@link #ownAgeMs} for a type, by the
+   * origin's clock. It leaves nothing selected.
    */
-  void readOwnAge(int type, long now, Zones zones, Zone of) {
+  void readNotes(int type, long now, Zones zones, Zone of) {
     byte[] bytes = node.bytes();
     select(Verdict.CONFIRMED_AT);
     authentic = false;
+    wildcardEncloser = 0;
     for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
       int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
       if (covered == Verdict.AUTHENTIC) {
         authentic = true;
+      } else if (covered == Verdict.FROM_WILDCARD) {
+        wildcardEncloser = (int) Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
       } else if (covered == type || covered == Verdict.EVERY_TYPE) {
         long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
         long aheadMs = zones.confirmedAt(ZoneInfo.aheadSource(of.info().origin()));
@@ -115,6 +122,11 @@ final class ChainStep {
       }
     }
     selected = NOTHING;
+  }
+
+  /** Whether a wildcard is known to have made what was read. */
+  boolean isFromWildcard() {
+    return wildcardEncloser > 0 || node.isWildcard();
   }
 
   void selectNothing() {

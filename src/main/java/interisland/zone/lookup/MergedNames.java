@@ -69,6 +69,7 @@ public final class MergedNames {
     Verdict verdict = zone.verdict(name);
     return verdict != null
         && verdict.kind() == Verdict.Kind.EXISTS
+        && verdict.wildcardEncloser() == 0
         && (zone.whole() ? zone.at(name) : verdict.records())
             .stream().anyMatch(record -> record.type() != Verdict.PROOF);
   }

@@ -29,22 +29,33 @@ public final class ProvedVerdicts {
 
   private ProvedVerdicts() {}
 
-  /** As {@link Zone#verdict}, for a partial replica to hold. */
+  /** As {@link Zone#verdict}, for a partial replica to hold. A wildcard's verdict says so. */
   public static @Nullable Verdict of(Zone zone, Name name) {
     Verdict verdict = zone.verdict(name);
-    if (verdict == null || zone.signing() == null) {
+    int encloser = verdict == null ? 0 : Wildcards.encloser(zone, name, verdict);
+    if (verdict == null || (zone.signing() == null && (encloser == 0 || !zone.whole()))) {
       return verdict;
     }
+    List<Rr> records = new ArrayList<>(verdict.records());
+    if (encloser > 0) {
+      records.add(Verdict.fromWildcard(name, encloser));
+    }
+    if (zone.signing() != null) {
+      addProofs(zone, name, verdict.kind(), records);
+    }
+    return new Verdict(verdict.kind(), records.stream().sorted().toList(), verdict.glue());
+  }
+
+  private static void addProofs(Zone zone, Name name, Verdict.Kind kind, List<Rr> records) {
     ChainStep step = new ChainStep();
     System.arraycopy(name.wire(), 0, step.name, 0, name.length());
     step.start(name.length(), name.hash());
     step.zone = zone;
     var _ = zone.find(step.name, step.length, step.hash, step.node);
     Name owner = Name.fromWire(step.name, step.node.ownerOffset());
-    List<Rr> records = new ArrayList<>(verdict.records());
     records.add(new Rr(owner, Verdict.PROOF, 0, new byte[0]));
     Proofs proofs = new Proofs();
-    switch (verdict.kind()) {
+    switch (kind) {
       case EXISTS, ABSENT -> {
         proofs.ofAnswer(step);
         proofs.emit(into(records, owner, FOR_ANSWER), Integer.MAX_VALUE);
@@ -60,7 +71,6 @@ public final class ProvedVerdicts {
       case REDIRECTED -> records.addAll(signatures(zone, owner, Type.DNAME));
     }
     proofs.emit(into(records, owner, FOR_DENIAL), Integer.MAX_VALUE);
-    return new Verdict(verdict.kind(), records.stream().sorted().toList(), verdict.glue());
   }
 
   /** The owners of the NSEC or NSEC3 records in a verdict. */

@@ -64,7 +64,7 @@ public final class Responder {
     this(used, _ -> false);
   }
 
-  /** The test is asked of a query that a wildcard may answer, and may make it fail instead. */
+  /** The test is asked of a query that a wildcard answers, and may make it fail instead. */
   public Responder(Uses used, Predicate<Query> followsFailure) {
     this.followsFailure = followsFailure;
     walk = new Walk(used);
@@ -156,7 +156,7 @@ public final class Responder {
         return Outcome.ERROR;
       }
       if ((status == Status.OK || status == Status.NODATA)
-          && walk.mayBeginAtWildcard()
+          && walk.beginsAtWildcard()
           && followsFailure.test(query)) {
         failAsSearched(query);
         return Outcome.ERROR;
@@ -174,7 +174,7 @@ public final class Responder {
   }
 
   /** Makes the reply to a query that a host's search list may have made from a failed one. */
-  public void failAsSearched(Query query) {
+  private void failAsSearched(Query query) {
     fail(
         query,
         Rcode.SERVFAIL,

@@ -282,17 +282,13 @@ final class Walk {
     return links[count - 1];
   }
 
-  /**
-   * Whether a wildcard may stand for the name that was asked, or for what DNAMEs made of it. A
-   * fetched name does not say.
-   */
-  boolean mayBeginAtWildcard() {
+  /** Whether a wildcard stands for the name that was asked, or for what DNAMEs made of it. */
+  boolean beginsAtWildcard() {
     int i = 0;
     while (links[i].redirects && i + 1 < count) {
       i++;
     }
-    Zone zone = links[i].zone;
-    return zone != null && (!zone.whole() || links[i].node.isWildcard());
+    return links[i].zone != null && links[i].isFromWildcard();
   }
 
   boolean followedAlias() {
@@ -570,7 +566,7 @@ final class Walk {
     }
     note(zone, link);
     if (!zone.whole()) {
-      link.readOwnAge(type, now, zones, zone);
+      link.readNotes(type, now, zones, zone);
     }
     if (count == 1) {
       firstSoa = zone.soa();

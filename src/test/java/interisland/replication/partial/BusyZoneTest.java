@@ -2,6 +2,7 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.zone.lookup.ProvedVerdicts;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
@@ -46,7 +47,7 @@ class BusyZoneTest {
   private void assertCurrent(String apex) {
     assertThat(mars.zone(apex).soa()).isEqualTo(earth.zone(apex).soa());
     assertThat(mars.zone(apex).names())
-        .allMatch(name -> mars.zone(apex).verdict(name).equals(earth.zone(apex).verdict(name)));
+        .allMatch(name -> mars.zone(apex).verdict(name).equals(ProvedVerdicts.of(earth.zone(apex), name)));
   }
 
   @Test

@@ -2,6 +2,7 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.zone.lookup.ProvedVerdicts;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
@@ -219,7 +220,7 @@ class RecoveryTest {
     Zone held = mars.zone("earth.");
     assertThat(held.names())
         .hasSize(MANY)
-        .allMatch(name -> held.verdict(name).equals(current.verdict(name)));
+        .allMatch(name -> held.verdict(name).equals(ProvedVerdicts.of(current, name)));
   }
 
   private void outliveHistory() {

@@ -2,6 +2,7 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.zone.lookup.ProvedVerdicts;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.ticket.Island;
@@ -118,7 +119,7 @@ class SweepTest {
     int serial = Serials.of(held.soa());
     assertThat(held.size()).isGreaterThanOrEqualTo(NAMES);
     assertThat(held.names())
-        .allMatch(name -> held.verdict(name).equals(versions.get(serial).verdict(name)));
+        .allMatch(name -> held.verdict(name).equals(ProvedVerdicts.of(versions.get(serial), name)));
     return serial;
   }
 }

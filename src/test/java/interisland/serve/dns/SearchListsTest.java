@@ -3,14 +3,19 @@ package interisland.serve.dns;
 import static interisland.serve.dns.DnsClient.overTcp;
 import static interisland.serve.dns.DnsClient.overUdp;
 import static interisland.serve.dns.DnsClient.query;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.state.View;
 import interisland.ticket.Host;
+import interisland.ticket.TicketIssuer;
 import interisland.zone.file.RecordText;
+import interisland.zone.lookup.Expectation;
 import interisland.zone.lookup.Query;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +62,61 @@ class SearchListsTest {
 
       assertThat(rcode(node, "mail.luna.apps.earth.")).isEqualTo(Rcode.SERVFAIL);
       assertThat(rcode(node, "shop.apps.earth.")).isEqualTo(Rcode.NOERROR);
+      assertThat(rcode(node, "mail.luna.earth.")).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  @Test
+  void aFetchedNameFailsOnlyIfAWildcardMadeIt() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      View view =
+          island.withFetched(
+              List.of("shop.far.luna.", "shop.far.apps.luna."),
+              "shop.far.luna. 60 A 10.0.0.7",
+              "*.apps.luna. 60 A 10.0.0.99");
+      island.nodes.getFirst().fence.publish(view);
+      InetSocketAddress node = island.nodes.getFirst().address();
+      assertThat(rcode(node, "shop.far.apps.luna.")).isEqualTo(Rcode.NOERROR);
+
+      assertThat(rcode(node, "shop.far.")).isEqualTo(Rcode.SERVFAIL);
+      assertThat(rcode(node, "shop.far.luna.")).isEqualTo(Rcode.NOERROR);
+      assertThat(rcode(node, "shop.far.apps.luna.")).isEqualTo(Rcode.SERVFAIL);
+    }
+  }
+
+  @Test
+  void aMissCountsWhileItIsHeldAndNoLongerOnceItIsDenied() throws Exception {
+    try (SocketIsland island = new SocketIsland(1);
+        Socket waiting = DnsClient.tcp(island.nodes.getFirst().address())) {
+      SocketIsland.Node node = island.nodes.getFirst();
+      node.fence.publish(withWildcard(island));
+      node.held.waitFor(Duration.ofHours(1));
+      island.ticket = completedFuture(new TicketIssuer.Pending("t1", Expectation.of(0)));
+      DnsClient.send(waiting, query("mail.luna.", Type.A));
+      while (island.requesters.isEmpty()) {
+        Thread.sleep(1);
+      }
+      assertThat(rcode(node.address(), "mail.luna.apps.earth.")).isEqualTo(Rcode.SERVFAIL);
+
+      node.fence.publish(island.withLuna());
+      assertThat(DnsClient.receive(waiting).getRcode()).isEqualTo(Rcode.NXDOMAIN);
+      assertThat(rcode(node.address(), "mail.luna.old.earth.")).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  @Test
+  void aRefusalCountsUnlessTheNameIsInNoZone() throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      View view = withWildcard(island);
+      QueryProcessor respondent = new QueryProcessor(_ -> {}, lists, new Counters());
+      respondent.respond(parsed("a.earth."), null, 0, () -> HOST);
+      respondent.respond(parsed("db.prod."), view, 0, () -> HOST);
+      assertThat(QueryProcessor.rcode(respondent.take())).isEqualTo(Rcode.REFUSED);
+
+      respondent.respond(parsed("a.earth.apps.earth."), view, 0, () -> HOST);
+      assertThat(QueryProcessor.rcode(respondent.take())).isEqualTo(Rcode.SERVFAIL);
+      respondent.respond(parsed("db.prod.apps.earth."), view, 0, () -> HOST);
+      assertThat(QueryProcessor.rcode(respondent.take())).isEqualTo(Rcode.NOERROR);
     }
   }
 
@@ -70,7 +130,6 @@ class SearchListsTest {
       }
       View held = island.withLuna("www.luna. 60 CNAME www.luna.apps.earth.");
       island.nodes.getFirst().fence.publish(held);
-      Thread.sleep(2100);
 
       assertThat(rcode(node, "www.luna.")).isEqualTo(Rcode.NOERROR);
       assertThat(rcode(node, "www.luna.apps.earth.")).isEqualTo(Rcode.NOERROR);

@@ -1,5 +1,7 @@
 package interisland.serve.dns;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.store.MemoryStore;
 import interisland.base.time.ThreadLoop;
 import interisland.cluster.fence.Fence;
@@ -23,12 +25,14 @@ import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
 import interisland.tools.lab.Ports;
 import interisland.zone.Claim;
+import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
 import interisland.zone.ZoneTables;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.StoredLedger;
 import interisland.zone.lookup.Expectation;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -188,6 +192,29 @@ final class SocketIsland implements AutoCloseable {
     ZoneInfo info = new ZoneInfo("luna", 1000, 0);
     CompletableFuture.runAsync(
             () -> ledger.create(Island.build("luna.", 1, records), info, 1), stateLoop)
+        .join();
+    return next();
+  }
+
+  /**
+   * Makes a view with these names fetched from such a {@code luna.}, which the caller publishes.
+   */
+  View withFetched(List<String> names, String... records) {
+    Name apex = Name.of("luna.");
+    CompletableFuture.runAsync(
+            () -> {
+              ZoneTables origin = new ZoneTables();
+              ZoneInfo info = new ZoneInfo("luna", 1000, 0);
+              new StoredLedger(new MemoryStore(), origin)
+                  .create(Island.build("luna.", 1, records), info, 1);
+              Zone whole = requireNonNull(origin.snapshot().get(apex));
+              zones.installPartial(apex, info, whole.head());
+              names.stream()
+                  .map(Name::of)
+                  .forEach(name -> zones.hold(apex, name, ProvedVerdicts.of(whole, name)));
+              zones.advance(apex, requireNonNull(whole.soa()), whole.head());
+            },
+            stateLoop)
         .join();
     return next();
   }

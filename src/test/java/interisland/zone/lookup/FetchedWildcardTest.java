@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 
-/** A search domain that is fetched name by name does not say which answers are a wildcard's. */
+/** A search domain is fetched name by name, and its origin marks the answers of a wildcard. */
 class FetchedWildcardTest {
   @Test
   void aFetchedNameIsWithheldOnlyAfterAFailure() throws IOException {
@@ -18,7 +18,7 @@ class FetchedWildcardTest {
     Rig site = new Rig();
     site.tables.installPartial(zone.apex(), Rig.INFO, Rig.HEAD);
     site.tables.advance(zone.apex(), zone.soa(), Rig.HEAD);
-    site.tables.hold(zone.apex(), searched, zone.verdict(searched));
+    site.tables.hold(zone.apex(), searched, ProvedVerdicts.of(zone, searched));
     byte[] question = Rig.question(searched.toString(), "A", true).toWire();
 
     for (boolean failed : new boolean[] {false, true}) {

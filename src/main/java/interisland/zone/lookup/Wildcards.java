@@ -1,0 +1,23 @@
+package interisland.zone.lookup;
+
+import interisland.dns.Name;
+import interisland.zone.Node;
+import interisland.zone.Verdict;
+import interisland.zone.Zone;
+
+/** Tells the answers that a wildcard has made from a name's own. Any thread may call. */
+final class Wildcards {
+  private Wildcards() {}
+
+  /** The length of the name above the wildcard that made this verdict, or 0 if none is known to. */
+  static int encloser(Zone zone, Name name, Verdict verdict) {
+    if (verdict.kind() != Verdict.Kind.EXISTS) {
+      return 0;
+    }
+    if (!zone.whole()) {
+      return verdict.wildcardEncloser();
+    }
+    int from = zone.encloser(name.wire(), name.length(), new Node());
+    return from == 0 ? 0 : name.length() - from;
+  }
+}
