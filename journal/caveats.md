@@ -76,3 +76,17 @@ It saw no other fault with a mistyped serial through a hub, restarts, hiding, re
 ## What the simulation found
 
 In seed 9600179 a leader whose clock had jumped could not log the lacking names, and reported the alarm all the same. The name was denied under the alarm until the next try. Reading that code showed worse: names that the log ignored as outdated were remembered as logged, and not sent again for an hour. A check that cannot log them now reports nothing, and is repeated.
+
+## In 0.8: wildcards and types
+
+A caveat now stops every answer that rests on the absence which it names. So a wildcard above the caveat misses, and so does the denial of a type that a refused version adds. A caveat at an apex still stops no wildcard, since none lies above it, and no AAAA query, since it names no type.
+
+| how to carry a type | verdict |
+|---|---|
+| A field beside each caveat's name | It changes two tables, the checkpoint and the bulletin, and a hub at 0.7 would drop it. |
+| The types that a verdict speaks for, as for outside names | Whole replicas have no verdicts, and each would change without a serial. |
+| A label of five bytes in front of the name (`TypeMark`) | Chosen. Nothing else changes, and 0.7 passes it on as a name that nobody asks for. |
+
+Each type is folded to the apex by itself, past 1,000 names. So a version that adds AAAA to every name stops only the denials of AAAA.
+
+The origin still answers a request for a name that lacks a type, since its other types are right. So an island whose reply overtakes the list denies that type, marked stale, until the list comes. A version that could not be copied names no types.

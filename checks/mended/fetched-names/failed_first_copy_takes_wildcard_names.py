@@ -1,7 +1,7 @@
-"""Input: earth. answers for www.shop.apps.earth. by the wildcard *.apps, and Mars holds earth. whole. The operator gives
+"""Input: earth. answers for www.shop.apps.earth., and Mars holds earth. whole. The operator gives
 `primary add shop.apps.earth.` with an address at which no server listens yet. A catalog with such a member does the same.
 Fault: The name, which worked, misses on every island until the copy comes or the order is withdrawn.
-Right: The zone above goes on answering, as it does for names that it has without a wildcard, and as in 0.5.0.
+Right: The zone above goes on answering, as in 0.5.0. A wildcard above is no such answer, so under it the name misses.
 Promises: docs/guide/existing-dns.md ("If the zone above has those names itself ... it goes on answering for them").
 Cause: Arrivals.isServedAbove is asked only before the zone is reserved.
 --wildcard and --dname choose how earth. answers. With no option, the name is added to earth. after the failure.
@@ -31,6 +31,9 @@ if LATER:
 time.sleep(3)
 after = {name: settled(name, NAME, seconds=8) for name in IPS}
 verdict(
-    all("192.0.2.9" in seen.values for seen in after.values()),
+    all(
+        seen.kind == "pending" if "--wildcard" in sys.argv else "192.0.2.9" in seen.values
+        for seen in after.values()
+    ),
     f"before the order: {before}; after it: {after}",
 )

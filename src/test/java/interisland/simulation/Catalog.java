@@ -24,7 +24,7 @@ import org.xbill.DNS.Type;
 /**
  * An island follows a primary's catalog. Two members come and go. The others leave only when the
  * catalog is emptied, and the island must keep them until that is confirmed. One may gain a name
- * under a mistyped serial, which the island must then not deny.
+ * and a type under a mistyped serial, which the island must then not deny.
  */
 final class Catalog implements Story {
   private static final int LASTING = 5;
@@ -82,7 +82,8 @@ final class Catalog implements Story {
     if (!mistyped && !ending && serial % 3 == 0) {
       mistyped = true;
       Rr added = RecordText.parse(addedByMistake() + " 300 IN A 192.0.2.1");
-      serve(members.getFirst(), 0, List.of(added));
+      Rr retyped = RecordText.parse(members.getFirst() + " 300 IN TXT added");
+      serve(members.getFirst(), 0, List.of(added, retyped));
     }
   }
 
@@ -187,9 +188,11 @@ final class Catalog implements Story {
             .anyMatch(trouble -> trouble != null && trouble.kind() == RefreshFailure.Kind.BEHIND);
     zones.referee.require(
         !behind
-            || Lookup.answer(held, addedByMistake(), Type.A, 0).status() != Answer.Status.NXDOMAIN,
+            || (Lookup.answer(held, addedByMistake(), Type.A, 0).status() != Answer.Status.NXDOMAIN
+                && Lookup.answer(held, members.getFirst(), Type.TXT, 0).status()
+                    != Answer.Status.NODATA),
         Invariant.PRIMARYS_NAME_IS_NOT_DENIED,
-        () -> machine + " denies " + addedByMistake() + " under primary-behind");
+        () -> machine + " denies " + addedByMistake() + " or a type above it under primary-behind");
   }
 
   private void publish() {

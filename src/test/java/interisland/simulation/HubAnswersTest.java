@@ -8,6 +8,8 @@ import interisland.cluster.state.Command;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
+import interisland.external.xfr.Source;
+import interisland.external.xfr.UpstreamCommand;
 import interisland.node.config.Scenario;
 import interisland.node.gateway.Genesis;
 import interisland.node.gateway.Island;
@@ -17,6 +19,7 @@ import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.partial.PartialRows;
 import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.SwitchCause;
+import interisland.replication.partial.wire.ZoneLists;
 import interisland.ticket.Question;
 import interisland.zone.Zone;
 import interisland.zone.delta.CopyCodec;
@@ -35,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -222,6 +226,84 @@ class HubAnswersTest {
     await(() -> names.stream().allMatch(name -> serial("rover", name) == serial("earth", name)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"med.earth., true", "library.earth., true", "library.earth., false"})
+  void aNameUnderACaveatWaitsAloneWhileTheSourceChanges(String apex, boolean withAnother) {
+    start(true, false);
+    String awaited = "db.lab." + apex;
+    add("printer.lab." + apex + " 60 IN TXT x", apex);
+    fetch("rover", awaited);
+    if (withAnother) {
+      fetch("rover", "www." + apex);
+    }
+    followSilentPrimary("lab." + apex);
+    await(() -> !holds("rover", awaited));
+
+    trust("rover", true);
+    await(() -> source("rover").equals("hub"));
+    add("www." + apex + " 60 IN TXT later", apex);
+    ask("rover", apex, false);
+
+    await(() -> holds("rover", apex) && serial("rover", apex) == serial("earth", apex));
+    assertThat(holds("rover", awaited)).isFalse();
+    assertThat(source("rover")).isEqualTo("hub");
+
+    ask("rover", awaited, false);
+    order("earth", new UpstreamCommand.Unfollow(Name.of("lab." + apex), true));
+    await(() -> island("rover").tickets().open() == 0);
+    assertThat(look("rover", awaited).status()).isEqualTo(Status.NXDOMAIN);
+  }
+
+  @Test
+  void aHubSendsNoRelatedNameThatItsOwnHostsWouldMiss() {
+    start(true, true);
+    Name mail = Name.of("mail.lab.med.earth.");
+    add("corp.med.earth. 60 IN MX 1 " + mail, "med.earth.");
+    add("printer.lab.med.earth. 60 IN TXT x", "med.earth.");
+    followSilentPrimary("lab.med.earth.");
+    await(() -> !holds("hub", mail.toString()));
+
+    fetch("rover", "corp.med.earth.");
+    world.run(MINUTE);
+
+    Zone held = island("rover").state().view().zones().get(Name.of("med.earth."));
+    assertThat(held.verdict(mail)).isNull();
+  }
+
+  @Test
+  void aHubThatHasAdoptedAnEpochServesNobodyUntilItHasThatEpoch() {
+    start(true, false);
+    restore("earth");
+    await(() -> island("hub").feeds().awaitsAdoption("earth"));
+    world.space.cutOff("earth", true);
+
+    order("hub", new FeedCommand.Adopt("earth"));
+
+    assertThat(ZoneLists.of(island("hub").feeds()).ways().isSettled("earth")).isFalse();
+    world.space.cutOff("earth", false);
+    await(() -> ZoneLists.of(island("hub").feeds()).ways().isSettled("earth"));
+  }
+
+  @Test
+  void anOutpostThatHasParkedAReplyOfAnEarlierEpochLeavesItsHub() {
+    start(true, true);
+    fetch("camp", "www.med.earth.");
+    Island camp = island("camp");
+    long earlier = island("earth").state().epoch() - 1;
+    camp.state()
+        .loop()
+        .execute(
+            () -> {
+              PartialRows.parkReply(camp.state(), "earth", earlier);
+              camp.partials().reload();
+            });
+    world.run(SECOND);
+
+    fetch("camp", "www.library.earth.");
+
+    assertThat(source("camp")).isEqualTo("earth");
+  }
+
   @Test
   void aHiddenZoneLeavesTheOutpostToo() {
     start(true, true);
@@ -316,6 +398,20 @@ class HubAnswersTest {
 
     world.skip(5 * World.DAY);
     await(() -> source("rover").equals("hub"));
+  }
+
+  private void restore(String island) {
+    Path backup;
+    try (var pinned = world.await(machine(island).gateway().cluster().pinCheckpoint())) {
+      backup = Operator.copy(pinned.folder());
+    }
+    Site site = world.site(island);
+    var _ = site.restore(backup, site.machines(), 1000);
+  }
+
+  private void followSilentPrimary(String apex) {
+    Source source = new Source(Name.of(apex), Servers.PRIMARY, World.DAY, false, null);
+    order("earth", new UpstreamCommand.Follow(source));
   }
 
   private void start(boolean seeded, boolean trusting) {

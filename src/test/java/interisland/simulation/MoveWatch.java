@@ -2,6 +2,8 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
+import interisland.zone.Verdict;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -104,7 +106,10 @@ final class MoveWatch {
     }
     for (Name name : zone.names()) {
       List<Rr> right =
-          source.stream().map(each -> new Rr(name, each.type(), each.ttl(), each.data())).toList();
+          Stream.concat(
+                  source.stream().map(each -> new Rr(name, each.type(), each.ttl(), each.data())),
+                  Stream.of(Verdict.fromWildcard(name, apex.length())))
+              .toList();
       zones.referee.require(
           name.equals(www)
               || name.isWithin(Move.savedNames(apex))

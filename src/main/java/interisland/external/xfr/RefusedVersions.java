@@ -1,31 +1,36 @@
 package interisland.external.xfr;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toCollection;
 
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Admission;
+import interisland.zone.TypeMark;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
- * Finds the names that a primary has in a version which is refused for its serial, and has the log
- * keep every island from denying them. The leader's state loop owns it.
+ * Finds the names and types that a primary has in a version which is refused for its serial, and
+ * has the log keep every island from denying them. The leader's state loop owns it.
  */
 final class RefusedVersions {
-  /** If a version adds more, the zones that lack them deny nothing. */
+  /** If a version adds more, their caveats are folded to the apex. */
   static final int MAX_NAMES = 1000;
 
   /** A primary's records can change under one SOA, so it is copied again after this long. */
@@ -133,20 +138,41 @@ final class RefusedVersions {
         () -> added(Objects.requireNonNull(ours), theirs, zones), replica.background());
   }
 
-  /** The highest names at or below which their zone has an answer, where ours has a denial. */
+  /** The caveats for all that their zone answers, where ours has a denial or a wildcard. */
   private static List<Name> added(Zone ours, Zone theirs, Zones zones) {
-    SortedSet<Name> tops = new TreeSet<>();
+    // Names, and each type, are folded apart, so that many of one kind stop no other answers.
+    Map<Name, SortedSet<Name>> byKind = new TreeMap<>();
     for (Name name : theirs.names()) {
-      Name top = topOfAddition(ours, name, theirs.at(name));
-      Zone around = top == null ? null : zones.enclosing(top);
-      if (around != null && around.apex().equals(ours.apex())) {
-        tops.add(top);
-      }
-      if (tops.size() > MAX_NAMES) {
-        return List.of(ours.apex());
+      for (Name caveat : caveatsFor(ours, name, theirs.at(name))) {
+        Zone around = zones.enclosing(caveat);
+        if (around != null && around.apex().equals(ours.apex())) {
+          SortedSet<Name> kind =
+              byKind.computeIfAbsent(TypeMark.foldedTo(ours.apex(), caveat), _ -> new TreeSet<>());
+          if (kind.size() <= MAX_NAMES) {
+            kind.add(caveat);
+          }
+        }
       }
     }
-    return List.copyOf(tops);
+    List<Name> caveats = new ArrayList<>();
+    byKind.forEach(
+        (folded, kind) -> {
+          int room = TypeMark.is(folded) ? 2 * MAX_NAMES - caveats.size() : MAX_NAMES;
+          caveats.addAll(kind.size() <= Math.min(room, MAX_NAMES) ? kind : List.of(folded));
+        });
+    return caveats;
+  }
+
+  private static List<Name> caveatsFor(Zone ours, Name name, List<Rr> records) {
+    Name top = topOfAddition(ours, name, records);
+    if (top != null || !ours.exists(name)) {
+      return top == null ? List.of() : List.of(top);
+    }
+    Set<Integer> added = records.stream().map(Rr::type).collect(toCollection(TreeSet::new));
+    ours.at(name).forEach(record -> added.remove(record.type()));
+    added.remove(Type.SOA);
+    Name owner = name.isWildcard() ? name.parent() : name;
+    return added.stream().map(type -> TypeMark.of(owner, type, name.isWildcard())).toList();
   }
 
   private static @Nullable Name topOfAddition(Zone ours, Name name, List<Rr> records) {

@@ -49,7 +49,7 @@ record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
             ? registry.get().settings.restoredAt == 0
             : feed.forks.numbers().isEmpty()
                 && feed.forks.apexes().isEmpty()
-                && !feed.offer.awaitsAdoption(feed.epoch())
+                && !(feed.offer.exists() && feed.offer.epoch() > feed.epoch())
                 && !feed.isChangingEpoch()
                 && !feed.recovery.isUnconfirmed());
   }
@@ -70,6 +70,12 @@ record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
   public long heartbeatAgeMs(String origin) {
     Feed feed = feed(origin);
     return feed == null ? Long.MAX_VALUE : feed.heartbeat.madeAfter().ageMs(context.replica());
+  }
+
+  @Override
+  public long heartbeatUnderCaveats(String origin) {
+    Feed feed = feed(origin);
+    return feed == null || feed.caveats.isEmpty() ? 0 : 1 + feed.heartbeat.signed().number();
   }
 
   @Override

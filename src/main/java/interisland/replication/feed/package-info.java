@@ -118,8 +118,9 @@
 /// An origin may know that a zone lacks names: a primary's first copy has not come, or its version
 /// was refused for its serial. It then lists a *caveat* at each such name. A restored headquarters
 /// that publishes before its joins are back lists one at each apex. At and below a caveat, the zone
-/// around it answers what it has, and any other name misses. The origin leaves requests for those
-/// names unanswered until the caveat ends.
+/// around it answers what it has, and any other name misses, even under a wildcard that lies above
+/// the caveat. The origin and its hubs leave requests for those names unanswered until the caveat
+/// ends. A refused version's new types get caveats too, by [interisland.zone.TypeMark].
 ///
 /// A list travels ahead of its transactions. So a replica heeds a caveat that has ended until it
 /// has caught up with that list. Caveats are not signed, and those of a hidden or closed zone stay

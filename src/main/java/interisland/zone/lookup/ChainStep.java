@@ -90,6 +90,13 @@ final class ChainStep {
     return Type.RRSIG;
   }
 
+  /** Whether the name has neither this type nor an alias. It leaves nothing selected. */
+  boolean lacks(int type) {
+    boolean lacks = !select(type) && !select(Type.CNAME);
+    selected = NOTHING;
+    return lacks;
+  }
+
   /** Whether the verdict speaks only for other types. It leaves nothing selected. */
   boolean isSilentOn(int type) {
     boolean silent =

@@ -4,21 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.zone.Admission;
 import interisland.zone.Caveat;
 import interisland.zone.Claim;
+import interisland.zone.TypeMark;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * A zone denies a name only if no other zone can lie between them, and no {@link Caveat} does.
  * Otherwise the name misses, until the claim over it changes or the caveat ends. Any thread may
  * call.
+ *
+ * <p>A wildcard's answer rests on the name's absence too, and the denial of a type on that type's.
  */
 public final class UnknownCuts {
+  static final int SCRATCH_BYTES = TypeMark.BYTES + Name.MAX_BYTES;
+
   private UnknownCuts() {}
 
   /** The zone that lacks the name and may not deny it, if unknown cuts are why the name misses. */
@@ -47,21 +54,73 @@ public final class UnknownCuts {
   public static boolean awaitsCaveat(
       Zones zones, Name name, Predicate<Name> hidden, Predicate<Name> listed) {
     Zone zone = answering(zones, name, hidden);
-    if (!hasCaveat(zones, zone, name.wire(), name.length(), listed)) {
+    if (!hasCaveat(zones, zone, name.wire(), name.length(), 0, listed)) {
       return false;
     }
     Zone source = zone == null ? MergedNames.beyond(zones, name) : zone;
-    Verdict verdict = source == null ? null : source.verdict(name);
-    return source == null
-        || (verdict != null
-            && (zone == null
-                ? !MergedNames.has(source, name)
-                : verdict.kind() == Verdict.Kind.ABSENT));
+    if (source == null || TypeMark.is(name)) {
+      return true;
+    }
+    Verdict verdict = source.verdict(name);
+    return verdict != null
+        && (zone == null
+            ? !MergedNames.has(source, name)
+            : restsOnLack(zones, zone, name, verdict, listed));
+  }
+
+  /** Whether the name lies under a caveat, so that its origin may leave a request unanswered. */
+  public static boolean isUnderCaveat(Zones zones, Name name) {
+    Zone zone = answering(zones, name, _ -> false);
+    return hasCaveat(zones, zone, name.wire(), name.length(), 0, _ -> true);
+  }
+
+  /** The {@link TypeMark} for which a held name's type misses, if it does. */
+  public static @Nullable Name awaitedType(Zones zones, Name name, int type) {
+    Zone zone = zones.enclosing(name);
+    Name mark =
+        zone == null
+            ? null
+            : typeMark(zones, zone, name.wire(), name.length(), type, new byte[SCRATCH_BYTES]);
+    Verdict verdict = mark == null ? null : requireNonNull(zone).verdict(name);
+    return verdict != null
+            && verdict.kind() == Verdict.Kind.EXISTS
+            && !Admission.has(verdict.records(), type)
+            && !Admission.has(verdict.records(), Type.CNAME)
+        ? mark
+        : null;
+  }
+
+  /**
+   * The mark that keeps the zone from denying a type at a name, if one does. A name that is to
+   * become an alias may get any type.
+   *
+   * @param scratch of {@link #SCRATCH_BYTES}
+   */
+  static @Nullable Name typeMark(
+      Zones zones, Zone zone, byte[] name, int length, int type, byte[] scratch) {
+    if (type == Type.SOA || type == Type.ANY) {
+      return null;
+    }
+    System.arraycopy(name, 0, scratch, TypeMark.BYTES, length);
+    int end = TypeMark.BYTES + length;
+    for (int at = 0; length - at >= zone.apex().length(); at += name[at] + 1) {
+      // The marks of the type and of an alias, with the names below and, at the name, without.
+      for (int form = 0; form < (at == 0 ? 4 : 2); form++) {
+        TypeMark.write(scratch, at, form % 2 == 0 ? type : Type.CNAME, form < 2);
+        List<Caveat> caveats = zones.caveatsAt(scratch, at, end);
+        for (int i = 0; i < caveats.size(); i++) {
+          if (hasSay(zones, zone, name, length, caveats.get(i))) {
+            return caveats.get(i).name();
+          }
+        }
+      }
+    }
+    return null;
   }
 
   /** Whether a name that is in no zone may yet get one. */
   static boolean awaitsZone(Zones zones, byte[] name, int length) {
-    return hasCaveat(zones, null, name, length, _ -> true);
+    return hasCaveat(zones, null, name, length, 0, _ -> true);
   }
 
   private static @Nullable Zone answering(Zones zones, Name name, Predicate<Name> hidden) {
@@ -76,36 +135,60 @@ public final class UnknownCuts {
   /** Whether the zone's verdict on a name may not be given. */
   static boolean doubts(Zones zones, Zone zone, Verdict.Kind kind, byte[] name, int length) {
     return (mayHide(zones, zone, name, length) && isUnsafe(zones, zone, kind, name))
-        || (kind == Verdict.Kind.ABSENT && hasCaveat(zones, zone, name, length, _ -> true));
+        || ((kind == Verdict.Kind.ABSENT || kind == Verdict.Kind.EXISTS)
+            && hasCaveat(zones, zone, name, length, 0, _ -> true)
+            && restsOnLack(zones, zone, Name.fromWire(name, 0)));
+  }
+
+  private static boolean restsOnLack(Zones zones, Zone zone, Name name) {
+    return restsOnLack(zones, zone, name, requireNonNull(zone.verdict(name)), _ -> true);
+  }
+
+  /** For a name under a caveat: whether it is denied, or a wildcard above the caveat answers it. */
+  private static boolean restsOnLack(
+      Zones zones, Zone zone, Name name, Verdict verdict, Predicate<Name> counts) {
+    int encloser = Wildcards.encloser(zone, name, verdict);
+    return verdict.kind() == Verdict.Kind.ABSENT
+        || (encloser > 0 && hasCaveat(zones, zone, name.wire(), name.length(), encloser, counts));
   }
 
   private static boolean isUnsafe(Zones zones, Zone zone, Verdict.Kind kind, byte[] name) {
     return kind == Verdict.Kind.ABSENT || isGuess(zones, zone, kind, Name.fromWire(name, 0));
   }
 
-  /**
-   * Only the name's holder has a say, and only over its own zones, the built-in ones, and names
-   * that are in no zone.
-   */
+  /** Whether a caveat lies at or above the name, at a name of more than so many bytes. */
   private static boolean hasCaveat(
-      Zones zones, @Nullable Zone zone, byte[] name, int length, Predicate<Name> counts) {
-    String origin = zone == null ? LocalZones.ORIGIN : zone.info().origin();
-    int shortest = zone == null ? 1 : zone.apex().length();
+      Zones zones,
+      @Nullable Zone zone,
+      byte[] name,
+      int length,
+      int below,
+      Predicate<Name> counts) {
+    int shortest = Math.max(below + 1, zone == null ? 1 : zone.apex().length());
     for (int at = 0; length - at >= shortest; at += name[at] + 1) {
       List<Caveat> caveats = zones.caveatsAt(name, at, length);
       for (int i = 0; i < caveats.size(); i++) {
-        Caveat caveat = caveats.get(i);
-        Claim claim = zones.claim(name, 0, length);
-        if (claim != null
-            && claim.island().equals(caveat.island())
-            && (zone != null || caveat.name().isWithin(claim.suffix()))
-            && (origin.equals(caveat.island()) || origin.equals(LocalZones.ORIGIN))
-            && counts.test(caveat.name())) {
+        if (hasSay(zones, zone, name, length, caveats.get(i))
+            && counts.test(caveats.get(i).name())) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /**
+   * Only the name's holder has a say, and only over its own zones, the built-in ones, and names
+   * that are in no zone.
+   */
+  private static boolean hasSay(
+      Zones zones, @Nullable Zone zone, byte[] name, int length, Caveat caveat) {
+    String origin = zone == null ? LocalZones.ORIGIN : zone.info().origin();
+    Claim claim = zones.claim(name, 0, length);
+    return claim != null
+        && claim.island().equals(caveat.island())
+        && (zone != null || caveat.name().isWithin(claim.suffix()))
+        && (origin.equals(caveat.island()) || origin.equals(LocalZones.ORIGIN));
   }
 
   /**

@@ -34,7 +34,7 @@ final class Walk {
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
   private final List<Zone> zonesRead = new ArrayList<>();
-  private final byte[] scratch = new byte[Name.MAX_BYTES];
+  private final byte[] scratch = new byte[UnknownCuts.SCRATCH_BYTES];
   private ChainStep[] links = {first};
   private @Nullable Zone aroundFirst;
 
@@ -559,15 +559,16 @@ final class Walk {
   private @Nullable Status read(
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
-    if (kind == null
-        || ((kind != Kind.EXISTS || link.node.isWildcard())
-            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))) {
+    if (kind == null) {
       return Status.MISS;
     }
-    note(zone, link);
     if (!zone.whole()) {
       link.readNotes(type, now, zones, zone);
     }
+    if (isDoubted(zones, zone, link, kind, type)) {
+      return Status.MISS;
+    }
+    note(zone, link);
     if (count == 1) {
       firstSoa = zone.soa();
     }
@@ -577,6 +578,15 @@ final class Walk {
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
+  }
+
+  /** Whether the answer would rest on the absence of something that may exist. */
+  private boolean isDoubted(Zones zones, Zone zone, ChainStep link, Kind kind, int type) {
+    return ((kind != Kind.EXISTS || link.isFromWildcard())
+            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))
+        || (kind == Kind.EXISTS
+            && link.lacks(type)
+            && UnknownCuts.typeMark(zones, zone, link.name, link.length, type, scratch) != null);
   }
 
   private void note(Zone zone, ChainStep link) {

@@ -9,6 +9,7 @@ import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
 import interisland.origin.zones.OwnZoneCommand;
 import interisland.zone.Behind;
+import interisland.zone.TypeMark;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.nio.file.Path;
@@ -96,6 +97,19 @@ class PrimaryBehindTest {
     }
     publish(12);
     assertThat(rig.lacking).isEmpty();
+  }
+
+  @Test
+  void norAreTheTypesThatItAdds() {
+    String[] old = {"www.earth. 60 IN A 10.0.0.1", "*.apps.earth. 60 IN A 10.0.0.1"};
+    rig.serve("earth.", 11, old);
+    rig.notifyOf("earth.");
+    rig.serve("earth.", 9, old[0], old[1], "www.earth. 60 IN MX 1 a.", "*.apps.earth. 60 IN TXT x");
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking.get(EARTH))
+        .containsExactlyInAnyOrder(
+            TypeMark.of(Name.of("www.earth."), Type.MX, false),
+            TypeMark.of(Name.of("apps.earth."), Type.TXT, true));
   }
 
   @Test

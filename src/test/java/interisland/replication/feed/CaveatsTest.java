@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.zone.TypeMark;
 import interisland.zone.lookup.Answer;
+import interisland.zone.lookup.Lookup;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
 
 /** Earth lacks names of shop.earth. Mars holds it whole, behind a hub, and Luna name by name. */
 class CaveatsTest {
@@ -100,6 +103,45 @@ class CaveatsTest {
     sea.run(SETTLE_MS);
     assertThat(openTickets()).containsOnly(0L);
     assertThat(settled(name)).containsOnly(comes ? OK : Answer.Status.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatAWildcardAboveTheCaveatStandsFor(boolean answeredBefore) {
+    String name = "www.db.apps." + SHOP;
+    if (answeredBefore) {
+      assertThat(settled(name)).containsOnly(OK);
+    }
+    lack("db.apps." + SHOP);
+    assertThat(settled(name)).containsOnly(MISS);
+    assertThat(settled("other.apps." + SHOP)).containsOnly(OK);
+
+    lack();
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(name)).containsOnly(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Type.A, Type.CNAME})
+  void aLackingTypeMissesAloneAndNobodyIsAskedForIt(int added) {
+    String name = "apps." + SHOP;
+    lack(TypeMark.of(Name.of(name), added, false).toString());
+    assertThat(settled(name)).containsOnly(MISS);
+    assertThat(settled("a." + name)).containsOnly(OK);
+    assertThat(settled(SHOP)).containsOnly(Answer.Status.NODATA);
+    assertThat(all)
+        .map(asker -> Lookup.answer(asker.island.zones(), Name.of(name), Type.MX, 0).status())
+        .containsOnly(added == Type.A ? Answer.Status.NODATA : MISS);
+    all.forEach(asker -> asker.island.restart());
+    List<Long> requests = all.stream().map(asker -> asker.partials.requestsSent()).toList();
+    sea.run(120_000);
+    assertThat(openTickets()).containsOnly(1L);
+    assertThat(all).map(asker -> asker.partials.requestsSent()).isEqualTo(requests);
+
+    earth.update(SHOP, List.of(), List.of(name));
+    lack();
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(name)).containsOnly(OK);
   }
 
   @Test

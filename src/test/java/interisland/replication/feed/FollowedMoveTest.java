@@ -354,11 +354,11 @@ class FollowedMoveTest {
   }
 
   @Test
-  void soItDoesByAWildcardThatItGains() {
+  void butNotByAWildcardThatItGains() {
     follow(earth, DEPOT);
     earth.change("earth.", List.of(), "*.earth. 60 IN A 10.0.0.1");
     sea.run(5000);
-    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.MISS);
   }
 
   @Test
@@ -412,10 +412,10 @@ class FollowedMoveTest {
   }
 
   @Test
-  void namesThatAWildcardAboveAnswersAreServedUntilThen() {
+  void namesThatAWildcardAboveAnswersMissUntilThen() {
     earth.change("earth.", List.of(), "*.earth. 60 IN A 10.0.0.1");
     follow(earth, DEPOT);
-    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
+    assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.MISS);
   }
 
   @Test

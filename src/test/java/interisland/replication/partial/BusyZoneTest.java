@@ -2,7 +2,6 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.zone.lookup.ProvedVerdicts;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
@@ -11,6 +10,7 @@ import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.ticket.Island;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,9 @@ class BusyZoneTest {
   private void assertCurrent(String apex) {
     assertThat(mars.zone(apex).soa()).isEqualTo(earth.zone(apex).soa());
     assertThat(mars.zone(apex).names())
-        .allMatch(name -> mars.zone(apex).verdict(name).equals(ProvedVerdicts.of(earth.zone(apex), name)));
+        .allMatch(
+            name ->
+                mars.zone(apex).verdict(name).equals(ProvedVerdicts.of(earth.zone(apex), name)));
   }
 
   @Test

@@ -3,10 +3,12 @@ package interisland.replication.partial;
 import interisland.base.codec.ByteReader;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
+import interisland.base.store.StoredQueue;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.ask.Holdings;
 import interisland.replication.partial.wire.PartialTable;
+import interisland.replication.partial.wire.Reply;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Reads what an island stores for its partial replicas. */
+/** Reads and plants what an island stores for its partial replicas. */
 public final class PartialRows {
   private PartialRows() {}
 
@@ -23,6 +25,12 @@ public final class PartialRows {
     boolean[] found = {false};
     Page.walk(replica.store(), prefix, _ -> found[0] = true);
     return found[0];
+  }
+
+  /** Stores an empty reply as one that awaits its epoch. The caller must reload the state. */
+  public static void parkReply(StateContext replica, String origin, long epoch) {
+    new StoredQueue(replica.store(), PartialTable.PARKED.key(origin).toBytes())
+        .add(new Reply(epoch, 0, false, List.of(), List.of()).toBytes(true));
   }
 
   /** The subscribers that watch names here: an island, and at a hub then ">" and an origin. */

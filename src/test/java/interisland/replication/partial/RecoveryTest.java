@@ -2,7 +2,6 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.zone.lookup.ProvedVerdicts;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dtn.stream.Transport;
@@ -13,6 +12,7 @@ import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,12 +2,12 @@ package interisland.replication.partial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.zone.lookup.ProvedVerdicts;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

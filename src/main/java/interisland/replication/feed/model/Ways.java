@@ -25,8 +25,8 @@ public interface Ways {
   }
 
   /**
-   * Whether this island has no doubt of the origin's history: no fork, no new epoch, and no restore
-   * of its own that the origin has yet to confirm.
+   * Whether this island has no doubt of the origin's history: no fork, no new epoch that has yet to
+   * come, adopted or not, and no restore of its own that the origin has yet to confirm.
    */
   default boolean isSettled(String origin) {
     return true;
@@ -45,6 +45,11 @@ public interface Ways {
   /** How long ago the origin's last heartbeat was made, even if the clocks were set back since. */
   default long heartbeatAgeMs(String origin) {
     return Long.MAX_VALUE;
+  }
+
+  /** A number that rises with the origin's heartbeats while it lists a caveat, and else is 0. */
+  default long heartbeatUnderCaveats(String origin) {
+    return 0;
   }
 
   /** Whether a local zone takes the place of any of the origin's names here. */

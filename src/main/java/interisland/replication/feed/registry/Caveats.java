@@ -10,6 +10,7 @@ import interisland.replication.feed.wire.CaveatChanges;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Caveat;
+import interisland.zone.TypeMark;
 import interisland.zone.Zone;
 import interisland.zone.lookup.UnknownCuts;
 import java.util.ArrayList;
@@ -159,7 +160,9 @@ public final class Caveats {
     }
     Zone around = context.editor().snapshot().enclosing(name);
     Deed deed = registry.tenures.deeds().of(name);
-    return around != null ? around.apex() : deed != null ? deed.suffix() : name;
+    return around != null
+        ? TypeMark.foldedTo(around.apex(), name)
+        : deed != null ? deed.suffix() : name;
   }
 
   private void index(Row row) {

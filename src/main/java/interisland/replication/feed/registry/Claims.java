@@ -14,6 +14,7 @@ import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Caveat;
 import interisland.zone.Claim;
+import interisland.zone.TypeMark;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.LocalZones;
@@ -135,7 +136,7 @@ public final class Claims {
   /** Lets the zone deny the caveat's names again, and wakes their tickets. */
   void lift(Caveat caveat) {
     context.editor().setCaveat(caveat, false);
-    events.zoneChanged(caveat.name());
+    events.zoneChanged(TypeMark.subject(caveat.name()));
   }
 
   private void reviewOnce(Replicas replicas, Serving serving) {

@@ -60,8 +60,15 @@ public final class Misses {
     return zone.soa() != null && !zone.info().barred() && ReplySection.check(zone.head()) == 0;
   }
 
-  /** The name whose zone is missed: for the DS set of an apex, the zone above. */
+  /**
+   * The name whose zone is missed: for the DS set of an apex, the zone above. For a type that a
+   * caveat says is lacking, it is that caveat's name, so that nobody is asked.
+   */
   public static Name anchor(Zones zones, Name name, int type) {
+    Name mark = UnknownCuts.awaitedType(zones, name, type);
+    if (mark != null) {
+      return mark;
+    }
     return type == Type.DS
             && (Delegations.missesParent(zones, name) || uncut(zones, name) != null)
             && isSettled(zones, name)

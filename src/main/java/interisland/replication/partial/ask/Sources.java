@@ -9,6 +9,7 @@ import interisland.federation.plan.Routes;
 import interisland.federation.plan.Window;
 import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.PartialCommand;
+import interisland.replication.partial.wire.Reply;
 import interisland.replication.partial.wire.SwitchCause;
 import interisland.replication.partial.wire.ZoneLists;
 import java.util.EnumMap;
@@ -200,13 +201,19 @@ public final class Sources {
   }
 
   private @Nullable SwitchCause whyLeave(Origin origin, String hub) {
-    if (!lists.ways().isSettled(origin.island)) {
+    if (!lists.ways().isSettled(origin.island) || isOfEarlierEpoch(origin)) {
       return SwitchCause.DOUBT;
     }
     if (isUnanswered(origin.source.state, hub)) {
       return SwitchCause.DECLINED;
     }
     return isDeaf(hub) && lists.ways().hasWayRound(origin.island, hub) ? SwitchCause.SILENT : null;
+  }
+
+  /** Whether the next reply is of an epoch that has ended here, so that it would wait for ever. */
+  private boolean isOfEarlierEpoch(Origin origin) {
+    return !origin.parked.isEmpty()
+        && Reply.epochOf(origin.parked.first()) < lists.ways().epoch(origin.island);
   }
 
   /** Whether the hub has taken an inquiry in and ignored it, as one of 0.6 does. */

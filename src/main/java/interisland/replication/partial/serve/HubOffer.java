@@ -16,6 +16,7 @@ import interisland.zone.ZoneInfo;
 import interisland.zone.Zones;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.UnknownCuts;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,16 +83,28 @@ final class HubOffer implements Offer, NameResolver {
     return zone.info().withheld() || zone.soa() == null;
   }
 
-  /** Only the origin's list shows which zone a name is in. */
+  /** As at the origin, a name that misses for a caveat waits alone, however it came to be asked. */
   @Override
   public boolean isClosed(Name name) {
+    return awaitsList(name) || awaitsCaveat(name);
+  }
+
+  private boolean awaitsCaveat(Name name) {
+    return !isElsewhere(name) && UnknownCuts.awaitsCaveat(zones(), name);
+  }
+
+  /** Only the origin's list shows which zone a name is in. */
+  private boolean awaitsList(Name name) {
     Claim claim = zones().claim(name);
     return epoch() < 0 || (claim != null && claim.awaited() && claim.island().equals(origin));
   }
 
+  /** A comparison that {@link #delaysResend} may go on with each heartbeat. */
   @Override
   public long closedVersion() {
-    return subscriptions.hubVersion();
+    long heartbeat = ways.heartbeatUnderCaveats(origin);
+    boolean counts = heartbeat != 0 && subscriptions.passedOn.isAnyAskedAgain(subscriber);
+    return subscriptions.hubVersion() + (counts ? heartbeat << Integer.SIZE : 0);
   }
 
   @Override
@@ -177,14 +190,15 @@ final class HubOffer implements Offer, NameResolver {
 
   /**
    * The answer to a comparison lets the subscriber take the zone's next seal, which drops every
-   * name that has not been sent. So it waits for the held names that were asked for again.
+   * name that has not been sent. So it waits for the held names that were asked for again, but not
+   * for those that the origin may have parked.
    */
   @Override
   public boolean delaysResend(Name apex) {
     Zone zone = zones().get(apex);
     return isClosed(apex)
         || (zone != null && has(zone) && zone.info().withheld())
-        || subscriptions.passedOn.isAskedAgain(subscriber, apex);
+        || subscriptions.passedOn.isAskedAgain(subscriber, apex, replica.time() - silenceMs());
   }
 
   @Override
@@ -192,11 +206,14 @@ final class HubOffer implements Offer, NameResolver {
     Name name = request.name();
     boolean asked = request.kind() == NameRequest.Kind.ASK;
     NameRequest.Stage stage = request.stage();
+    if (awaitsCaveat(name)) {
+      return Step.SERVE;
+    }
     if (asked && !canPlace(name)) {
       givenUp = true;
       return Step.SKIP;
     }
-    if (isClosed(name)) {
+    if (awaitsList(name)) {
       if (asked && upstream.isMissed(name)) {
         givenUp |= !upstream.ask(origin, name, request.turn(), false); // beside the list
       }

@@ -2,13 +2,17 @@ package interisland.replication.partial.serve;
 
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
+import interisland.base.store.Page;
 import interisland.base.store.Store;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.PartialTable;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
+import interisland.zone.lookup.UnknownCuts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,8 +55,20 @@ public final class PassedOn {
       out.raw(request.toBytes());
     }
 
+    boolean isOf(NameSubscriber subscriber) {
+      return key.equals(subscriber.key) && since == subscriber.since();
+    }
+
     boolean confirms() {
       return request.stage() == NameRequest.Stage.TO_CONFIRM;
+    }
+  }
+
+  /** How many of a zone's names a subscriber awaits again, and when it asked for the last. */
+  private record Again(long count, long at) {
+    static Again read(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      return new Again(in.varint(), in.remaining() == 0 ? 0 : in.varint());
     }
   }
 
@@ -61,11 +77,13 @@ public final class PassedOn {
 
   public final LongAdder passed = new LongAdder();
 
+  private final StateContext replica;
   private final Store store;
   private final Subscriptions subscriptions;
 
-  PassedOn(Store store, Subscriptions subscriptions) {
-    this.store = store;
+  PassedOn(StateContext replica, Subscriptions subscriptions) {
+    this.replica = replica;
+    store = replica.store();
     this.subscriptions = subscriptions;
   }
 
@@ -82,11 +100,7 @@ public final class PassedOn {
     List<Waiter> waiters = read(name);
     boolean known =
         waiters.stream()
-            .anyMatch(
-                each ->
-                    each.key.equals(subscriber.key)
-                        && each.since == subscriber.since()
-                        && (!asks || each.request.equals(request)));
+            .anyMatch(each -> each.isOf(subscriber) && (!asks || each.request.equals(request)));
     if (known) {
       return true;
     }
@@ -145,9 +159,50 @@ public final class PassedOn {
     return outcome == Outcome.REFUSED ? NameRequest.Stage.REFUSED : NameRequest.Stage.FETCHED;
   }
 
-  /** Whether the subscriber has asked again for names of this zone that have yet to come. */
-  boolean isAskedAgain(NameSubscriber subscriber, Name apex) {
-    return store.get(againKey(subscriber, apex)) != null;
+  /**
+   * Whether the subscriber has asked again for names of this zone that have yet to come. The origin
+   * may never answer for a name under a caveat, so that counts only until the origin is heard. Only
+   * in a command.
+   *
+   * @param heardAt the mission time of the origin's last word
+   */
+  boolean isAskedAgain(NameSubscriber subscriber, Name apex, long heardAt) {
+    byte[] row = store.get(againKey(subscriber, apex));
+    if (row == null) {
+      return false;
+    }
+    if (!mayBeParked(subscriber)
+        || heardAt < Again.read(row).at
+        || awaitsAnswer(subscriber, apex)) {
+      return true;
+    }
+    store.delete(againKey(subscriber, apex));
+    return false;
+  }
+
+  boolean isAnyAskedAgain(NameSubscriber subscriber) {
+    byte[] prefix = PartialTable.ASKED_AGAIN.key(subscriber.key).toBytes();
+    return Page.read(store, prefix, Store.after(prefix), 0).next() != null;
+  }
+
+  private boolean mayBeParked(NameSubscriber subscriber) {
+    return subscriptions.lists.ways().heartbeatUnderCaveats(subscriber.origin) != 0;
+  }
+
+  private boolean awaitsAnswer(NameSubscriber subscriber, Name apex) {
+    Zones zones = replica.zones().snapshot();
+    byte[] prefix = PartialTable.PASSED_ON.key().toBytes();
+    boolean[] found = {false};
+    store.scanPrefix(
+        prefix,
+        (key, row) -> {
+          found[0] =
+              read(row).stream()
+                      .anyMatch(each -> each.isOf(subscriber) && each.again.contains(apex))
+                  && !UnknownCuts.isUnderCaveat(zones, Name.fromWire(key, prefix.length));
+          return !found[0];
+        });
+    return found[0];
   }
 
   /** The subscriber's term has ended. Its requests are dropped as their names come. */
@@ -158,18 +213,25 @@ public final class PassedOn {
   private void countAgain(NameSubscriber subscriber, Name apex, int more) {
     byte[] key = againKey(subscriber, apex);
     byte[] row = store.get(key);
-    long count = (row == null ? 0 : new ByteReader(row).varint()) + more;
+    Again before = row == null ? new Again(0, 0) : Again.read(row);
+    long count = before.count + more;
     if (count > 0) {
-      store.put(key, new ByteWriter().varint(count).toBytes());
+      long at = more > 0 ? replica.time() : before.at;
+      store.put(key, new ByteWriter().varint(count).varint(at).toBytes());
     } else {
       store.delete(key);
+    }
+    if (count <= 0 || (more < 0 && mayBeParked(subscriber))) {
       subscriptions.unparkRelayed();
     }
   }
 
   private List<Waiter> read(Name name) {
+    return read(store.probe(key(name)));
+  }
+
+  private static List<Waiter> read(byte @Nullable [] row) {
     List<Waiter> waiters = new ArrayList<>();
-    byte[] row = store.probe(key(name));
     for (ByteReader in = new ByteReader(row == null ? new byte[0] : row); in.remaining() > 0; ) {
       waiters.add(Waiter.read(in));
     }
