@@ -2,12 +2,11 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import interisland.zone.Verdict;
 import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.ticket.TicketReader;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 
 /**
