@@ -6,6 +6,7 @@ import interisland.cluster.state.View;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.ticket.TicketReader;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 
 /**
@@ -104,7 +106,10 @@ final class MoveWatch {
     }
     for (Name name : zone.names()) {
       List<Rr> right =
-          source.stream().map(each -> new Rr(name, each.type(), each.ttl(), each.data())).toList();
+          Stream.concat(
+                  source.stream().map(each -> new Rr(name, each.type(), each.ttl(), each.data())),
+                  Stream.of(Verdict.fromWildcard(name, apex.length())))
+              .toList();
       zones.referee.require(
           name.equals(www)
               || name.isWithin(Move.savedNames(apex))
