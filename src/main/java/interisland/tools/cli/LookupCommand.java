@@ -59,6 +59,9 @@ final class LookupCommand implements Callable<Integer> {
     JsonNode first = island.get(firstPath()).body();
     JsonNode answer = waits && isPending(first) ? await(island, first) : first;
     output.result(answer, () -> Wording.answer(answer));
+    if (answer.path("status").asString("").equals("refused")) {
+      throw new IOException(answer.path("error").asString("the name cannot be fetched"));
+    }
     return isPending(answer) ? Main.PENDING : 0;
   }
 
