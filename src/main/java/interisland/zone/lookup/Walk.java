@@ -186,8 +186,8 @@ final class Walk {
   /**
    * Finds the SOA of a denial. A forwarder rejects one from above the domain that it forwards. A
    * resolver's zone spans many real zones, so its SOA is shown as low as a real one could be: at a
-   * name that lacks a type, and just above an absent name or DS set. It then has the TTL 0, since a
-   * cache would take it for proof that a zone begins there.
+   * name that lacks a type, and just above an absent name, DS set or SOA. It then has the TTL 0,
+   * since a cache would take it for proof that a zone begins there.
    */
   private void chooseDenial(Zones zones, int type, boolean overridden) {
     ChainStep link = last();
@@ -196,9 +196,17 @@ final class Walk {
         !isNegative()
             ? null
             : overridden ? Overrides.denial(zones, link.toName()) : soa(requireNonNull(link.zone));
-    if (denial != null && Delegations.isResolvers(denial)) {
-      int from = type == Type.DS || status == Status.NXDOMAIN ? link.name[0] + 1 : 0;
+    if (denial == null) {
+      return;
+    }
+    // systemd-resolved takes its answer from any section.
+    boolean passesForAnswer = type == Type.SOA || type == Type.ANY;
+    int above = link.name[0] + 1;
+    if (Delegations.isResolvers(denial)) {
+      int from = passesForAnswer || type == Type.DS || status == Status.NXDOMAIN ? above : 0;
       denialFrom = link.length - from > denial.owner().length() ? from : AT_APEX;
+    } else if (passesForAnswer && overridden && denial.ttl() == 0) {
+      denialFrom = link.length == denial.owner().length() ? above : AT_APEX;
     }
   }
 

@@ -43,6 +43,8 @@ class OutsideDenialTest {
     "lost.shop.com., A, shop.com.",
     "nowhere., A, .",
     "alias.shop.com., AAAA, www.shop.com.",
+    "www.shop.com., SOA, shop.com.",
+    "shop.com., ANY, com.",
     "www.shop.com., DS, shop.com."
   })
   void theSoaIsAsLowAsARealOneCouldBeAndNoCacheKeepsAFalseOne(

@@ -40,6 +40,11 @@ class OverridesTest {
         .singleElement()
         .asString()
         .startsWith("time.venus. 0 IN SOA");
+    assertThat(Rig.section(rig.ask("time.venus.", "SOA"), Section.AUTHORITY))
+        .as("a made-up SOA is no answer to the question")
+        .singleElement()
+        .asString()
+        .startsWith("venus. 0 IN SOA");
   }
 
   @Test
