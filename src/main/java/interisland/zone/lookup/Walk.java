@@ -34,7 +34,7 @@ final class Walk {
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
   private final List<Zone> zonesRead = new ArrayList<>();
-  private final byte[] scratch = new byte[Name.MAX_BYTES];
+  private final byte[] scratch = new byte[UnknownCuts.SCRATCH_BYTES];
   private ChainStep[] links = {first};
   private @Nullable Zone aroundFirst;
 
@@ -186,8 +186,8 @@ final class Walk {
   /**
    * Finds the SOA of a denial. A forwarder rejects one from above the domain that it forwards. A
    * resolver's zone spans many real zones, so its SOA is shown as low as a real one could be: at a
-   * name that lacks a type, and just above an absent name or DS set. It then has the TTL 0, since a
-   * cache would take it for proof that a zone begins there.
+   * name that lacks a type, and just above an absent name, DS set or SOA. It then has the TTL 0,
+   * since a cache would take it for proof that a zone begins there.
    */
   private void chooseDenial(Zones zones, int type, boolean overridden) {
     ChainStep link = last();
@@ -196,9 +196,17 @@ final class Walk {
         !isNegative()
             ? null
             : overridden ? Overrides.denial(zones, link.toName()) : soa(requireNonNull(link.zone));
-    if (denial != null && Delegations.isResolvers(denial)) {
-      int from = type == Type.DS || status == Status.NXDOMAIN ? link.name[0] + 1 : 0;
+    if (denial == null) {
+      return;
+    }
+    // systemd-resolved takes its answer from any section.
+    boolean passesForAnswer = type == Type.SOA || type == Type.ANY;
+    int above = link.name[0] + 1;
+    if (Delegations.isResolvers(denial)) {
+      int from = passesForAnswer || type == Type.DS || status == Status.NXDOMAIN ? above : 0;
       denialFrom = link.length - from > denial.owner().length() ? from : AT_APEX;
+    } else if (passesForAnswer && overridden && denial.ttl() == 0) {
+      denialFrom = link.length == denial.owner().length() ? above : AT_APEX;
     }
   }
 
@@ -282,17 +290,13 @@ final class Walk {
     return links[count - 1];
   }
 
-  /**
-   * Whether a wildcard may stand for the name that was asked, or for what DNAMEs made of it. A
-   * fetched name does not say.
-   */
-  boolean mayBeginAtWildcard() {
+  /** Whether a wildcard stands for the name that was asked, or for what DNAMEs made of it. */
+  boolean beginsAtWildcard() {
     int i = 0;
     while (links[i].redirects && i + 1 < count) {
       i++;
     }
-    Zone zone = links[i].zone;
-    return zone != null && (!zone.whole() || links[i].node.isWildcard());
+    return links[i].zone != null && links[i].isFromWildcard();
   }
 
   boolean followedAlias() {
@@ -563,15 +567,16 @@ final class Walk {
   private @Nullable Status read(
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
-    if (kind == null
-        || ((kind != Kind.EXISTS || link.node.isWildcard())
-            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))) {
+    if (kind == null) {
+      return Status.MISS;
+    }
+    if (!zone.whole()) {
+      link.readNotes(type, now, zones, zone);
+    }
+    if (isDoubted(zones, zone, link, kind, type)) {
       return Status.MISS;
     }
     note(zone, link);
-    if (!zone.whole()) {
-      link.readOwnAge(type, now, zones, zone);
-    }
     if (count == 1) {
       firstSoa = zone.soa();
     }
@@ -581,6 +586,15 @@ final class Walk {
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
+  }
+
+  /** Whether the answer would rest on the absence of something that may exist. */
+  private boolean isDoubted(Zones zones, Zone zone, ChainStep link, Kind kind, int type) {
+    return ((kind != Kind.EXISTS || link.isFromWildcard())
+            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))
+        || (kind == Kind.EXISTS
+            && link.lacks(type)
+            && UnknownCuts.typeMark(zones, zone, link.name, link.length, type, scratch) != null);
   }
 
   private void note(Zone zone, ChainStep link) {
