@@ -10,4 +10,4 @@ Script: `late_update_undoes_zone_added_again`. Found by the independent check of
 
 **Cost.** A clock that is N s slow is refused for N s after such an order.
 
-**Test.** `LastChangesTest.anOrderChangesEveryNameOfItsZone`.
+**Test.** `LastChangesTest.anOrderChangesEveryNameOfItsZoneThoughItAltersNothing`.

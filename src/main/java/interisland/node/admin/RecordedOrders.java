@@ -108,11 +108,11 @@ public final class RecordedOrders implements RouteGroup {
         new OrderCommand.Given(
             describe(route, call), call.grant().holder(), call.client().getHostAddress(), node);
     LOG.info("order from {} at {}: {}", given.token(), given.from(), given.order());
+    List<Name> zone = zoneOf(call);
     CompletableFuture<Object> noted =
-        island.state().propose(new OrderCommand.Begun(given, changes.lease(delays.sender())));
+        island.state().propose(new OrderCommand.Begun(given, changes.lease(delays.sender()), zone));
     String outcome = "unknown: the call broke off";
     try {
-      List<Name> zone = call.parameter("zone").map(Name::of).stream().toList();
       call.checkThroughBody(() -> delays.requireNotOvertaken(zone));
       Orders.serve(call, new Orders.Giver(delays.sender(), changes, zone), route.handler());
       outcome = call.refusal().map(refusal -> outcome(call, refusal)).orElse("done");
@@ -124,6 +124,15 @@ public final class RecordedOrders implements RouteGroup {
       var _ =
           noted.thenCompose(
               number -> island.state().propose(new OrderCommand.Ended((Long) number, ended)));
+    }
+  }
+
+  /** None if the name is not valid, which the order's handler refuses. */
+  private static List<Name> zoneOf(Call call) {
+    try {
+      return call.parameter("zone").map(Name::of).stream().toList();
+    } catch (Refusal _) {
+      return List.of();
     }
   }
 

@@ -19,8 +19,11 @@ public sealed interface OrderCommand extends Command<Object> {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   record Given(String order, String token, String from, String node) {}
 
-  /** An order is about to be carried out. Gives its number. */
-  record Begun(Given given, Lease lease) implements OrderCommand {}
+  /**
+   * An order is about to be carried out. Gives its number. It counts as a change of the zones that
+   * it names, even if it alters nothing.
+   */
+  record Begun(Given given, Lease lease, List<Name> zones) implements OrderCommand {}
 
   /**
    * An order's first command, which is refused if another order, or an update of these zones, has

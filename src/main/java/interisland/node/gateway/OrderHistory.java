@@ -4,6 +4,7 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Keyspace;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.StateModule;
+import interisland.dns.Name;
 import interisland.origin.update.LastChanges;
 import interisland.origin.update.Lease;
 import java.util.ArrayList;
@@ -58,11 +59,11 @@ public record OrderHistory(StateContext state, LastChanges lastChanges)
         lastChanges.ordered(first.lease(), first.zones());
         yield state.applyEnclosed(first.command());
       }
-      case OrderCommand.Begun(OrderCommand.Given given, Lease lease) -> {
+      case OrderCommand.Begun(OrderCommand.Given given, Lease lease, List<Name> zones) -> {
         long number = count() + 1;
         state.store().put(COUNT, Cbor.encode(number));
         put(new Entry(number, state.time(), given, null));
-        lastChanges.ordered(lease, List.of());
+        lastChanges.ordered(lease, zones);
         if (number > KEPT) {
           state.store().delete(key(number - KEPT));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.store.MemoryStore;
 import interisland.federation.trust.Curves;
 import interisland.origin.update.Lease;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OrderHistoryTest {
@@ -14,7 +15,7 @@ class OrderHistoryTest {
     for (int i = 0; i < OrderHistory.KEPT + 2; i++) {
       history.apply(
           new OrderCommand.Begun(
-              new OrderCommand.Given("hide", "ops", "10.0.0.1", "earth-1"), Lease.NONE));
+              new OrderCommand.Given("hide", "ops", "10.0.0.1", "earth-1"), Lease.NONE, List.of()));
     }
     history.apply(new OrderCommand.Ended(2, "done"));
     history.apply(new OrderCommand.Ended(3, "done"));

@@ -134,11 +134,12 @@ class LastChangesTest {
   }
 
   @Test
-  void anOrderChangesEveryNameOfItsZone() {
+  void anOrderChangesEveryNameOfItsZoneThoughItAltersNothing() {
     now += 3000;
-    replica.entry(() -> changes.ordered(lease(), List.of(Name.of("other."))));
+    var load = new OrderCommand.Given("zones/load", "ops", "::1", "earth-1");
+    propose(new OrderCommand.Begun(load, lease(), List.of(Name.of("other."))));
     assertThat(update(OTHER, unstamped(3000))).isOne();
-    replica.entry(() -> changes.ordered(lease(), List.of(APEX)));
+    propose(new OrderCommand.Begun(load, lease(), List.of(APEX)));
 
     assertThat(update(ADD, unstamped(3000))).isZero();
   }

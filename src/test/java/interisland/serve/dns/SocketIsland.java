@@ -20,6 +20,7 @@ import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
+import interisland.origin.update.Updater;
 import interisland.ticket.Island;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
@@ -60,6 +61,7 @@ final class SocketIsland implements AutoCloseable {
   static final String KEY = "hmac-sha256:ops.:" + "A".repeat(40);
 
   final List<Node> nodes = new ArrayList<>();
+  final List<Updater.Arrival> arrivals = new CopyOnWriteArrayList<>();
   final List<Requester> requesters = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<TicketIssuer.Pending> ticket =
       CompletableFuture.completedFuture(new TicketIssuer.Pending("t1", Expectation.NO_ROUTE));
@@ -89,9 +91,10 @@ final class SocketIsland implements AutoCloseable {
           new KeyedExchange(
               access,
               (_, _) -> false,
-              (_, _, inTime, _) ->
-                  CompletableFuture.completedFuture(
-                      inTime.getAsBoolean() ? Rcode.NOERROR : Rcode.SERVFAIL),
+              (_, arrival, _, _) -> {
+                arrivals.add(arrival);
+                return CompletableFuture.completedFuture(Rcode.NOERROR);
+              },
               transfers,
               Notifications.NONE,
               loop,
