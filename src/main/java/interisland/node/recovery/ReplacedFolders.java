@@ -1,5 +1,7 @@
 package interisland.node.recovery;
 
+import interisland.base.health.Refusal;
+import interisland.base.store.UnwritableException;
 import interisland.node.config.NodeConfig;
 import interisland.node.convert.LastRelease;
 import interisland.node.gateway.Recollection;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the data folders that a restore is about to replace, as far as they can be read. */
 public final class ReplacedFolders {
+  /** An earlier program reports a failed write only as text. */
+  private static final long LEAST_ROOM_BYTES = 64 << 20;
+
   private final BackupFile.Label backup;
   private final @Nullable Long epoch;
   private final Consumer<String> notes;
@@ -49,7 +54,7 @@ public final class ReplacedFolders {
           unswitched ? UnswitchedFolder.replay(config) : StoppedNode.replayEarlierFormat(config);
       try (StoppedNode node = new StoppedNode(config)) {
         Salvaged held = node.salvage(earlier);
-        folders.add(earlier == null ? held : recollected(node, held));
+        folders.add(earlier == null ? held : recollected(config, node, held));
         if (held.logDamaged()) {
           damaged = true;
           notes.accept(
@@ -58,22 +63,37 @@ public final class ReplacedFolders {
         }
       }
     } catch (IOException | RuntimeException e) {
+      if (isForRoom(config, e)) {
+        throw new Refusal(
+            Refusal.Reason.CONFLICT,
+            "%s cannot be read while its disk is full. Make room, and give the command again (%s)"
+                .formatted(config.data(), e.getMessage()));
+      }
       damaged = true;
       notes.accept("The folder cannot be read: " + e.getMessage());
     }
   }
 
   /** The folder's serials count even if the rest cannot be read. */
-  private Salvaged recollected(StoppedNode node, Salvaged held) {
+  private Salvaged recollected(NodeConfig config, StoppedNode node, Salvaged held) {
     try {
       return node.recollect(held);
     } catch (RuntimeException e) {
+      if (isForRoom(config, e)) {
+        throw e;
+      }
       unread = true;
       notes.accept(
           "Only the folder's own serials can be read, so repeat every order since the backup: "
               + e.getMessage());
       return held;
     }
+  }
+
+  /** Reading a folder takes room, and the lack of that is no damage. */
+  private static boolean isForRoom(NodeConfig config, Exception failure) {
+    return failure instanceof UnwritableException
+        || config.data().toFile().getUsableSpace() < LEAST_ROOM_BYTES;
   }
 
   /** Whether a folder may have had later serials than could be read. */

@@ -134,6 +134,20 @@ class FullDiskIT {
 
   /** That is less room than the native libraries take. */
   @Test
+  void aRestoreTakesNoFullDiskForADamagedFolder() throws Exception {
+    try (Drill drill = Drill.up("full-disk-at-restore", 1, 1)) {
+      drill.lab().command("backup", drill.file("backup"), "--island=tharsis").ok();
+      String restore =
+          "cat /dev/zero >data/ballast; \"$0\" restore ../backup \"$1\" --replace; exit";
+      assertThat(restartOnTmpfs(drill, "tharsis-1", restore).waitFor()).isOne();
+      assertThat(drill.lab().lab().log("tharsis-1"))
+          .content()
+          .contains("while its disk is full")
+          .doesNotContain("--leap");
+    }
+  }
+
+  @Test
   void aGatewayThatStartsWithFourMegabytesFreeAnswers() throws Exception {
     try (Drill drill = Drill.up("full-disk-at-start", 1, 1)) {
       drill.add("tharsis-1", "before.tharsis.");
