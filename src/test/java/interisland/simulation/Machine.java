@@ -42,6 +42,9 @@ public final class Machine {
   /** Where its next process listens, and where the config of every later process puts it. */
   String address;
 
+  /** False behind a firewall that lets only TCP reach the peer port. */
+  boolean takesDatagrams = true;
+
   MemoryDisk disk = new MemoryDisk();
 
   /** If set, its processes use this in place of {@link #disk}. */
@@ -235,7 +238,7 @@ public final class Machine {
 
   void hearFence(Machine from, byte[] datagram) {
     Running now = running;
-    if (now != null) {
+    if (now != null && takesDatagrams) {
       now.fence.execute(
           () -> {
             byte[] reply = now.gateway.fence().receive(datagram);

@@ -1,6 +1,7 @@
 package interisland.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Alarms.Alarm;
 import interisland.base.store.MemoryDisk;
@@ -42,6 +43,22 @@ class NewAddressesTest {
       machines.forEach(Machine::start);
       assertWell();
     }
+  }
+
+  @Test
+  void aMachineThatGetsNoDatagramsIsNotAdded() {
+    start(1);
+    var cluster = machines.getFirst().gateway().cluster();
+    Machine added = world.site("earth").addMachine();
+    added.takesDatagrams = false;
+    added.start();
+
+    assertThatThrownBy(() -> world.await(cluster.add(added.member))).hasMessageContaining("UDP");
+    assertThat(machines.getFirst().serves()).isTrue();
+
+    added.takesDatagrams = true;
+    world.await(cluster.add(added.member));
+    assertWell();
   }
 
   @Test

@@ -1,9 +1,12 @@
 package interisland.cluster.fence;
 
 import interisland.base.codec.Sha256;
+import interisland.cluster.log.Members;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +20,14 @@ final class Knocks {
   private static final int HEAD_BYTES = 1 + Long.BYTES;
   private static final int TAG_BYTES = 16;
 
+  /** Each member may have an order under way. */
+  private static final int KEPT = Members.MAX_VOTERS;
+
   private final FenceNetwork network;
   private volatile byte @Nullable [] secret;
-  private volatile long answered;
+
+  /** The newest first. Only the thread that receives writes it. */
+  private volatile List<Long> answered = List.of();
 
   Knocks(FenceNetwork network) {
     this.network = network;
@@ -29,13 +37,13 @@ final class Knocks {
     secret = next;
   }
 
-  /** Whether the knock of this random number was the last to be answered. If not, sends it. */
+  /** Whether the knock of this random number has lately been answered. If not, sends it. */
   boolean isAnswered(String address, long number) {
-    byte[] knock = answered == number ? null : write(KNOCK, number);
+    byte[] knock = answered.contains(number) ? null : write(KNOCK, number);
     if (knock != null) {
       network.send(address, knock);
     }
-    return answered == number;
+    return answered.contains(number);
   }
 
   /** Every other message of the fence is longer. */
@@ -47,7 +55,7 @@ final class Knocks {
   byte @Nullable [] receive(byte[] datagram) {
     long number = ByteBuffer.wrap(datagram).getLong(1);
     if (MessageDigest.isEqual(datagram, write(ANSWER, number))) {
-      answered = number;
+      answered = Stream.concat(Stream.of(number), answered.stream()).limit(KEPT).toList();
     }
     return MessageDigest.isEqual(datagram, write(KNOCK, number)) ? write(ANSWER, number) : null;
   }

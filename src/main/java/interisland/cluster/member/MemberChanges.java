@@ -37,6 +37,9 @@ final class MemberChanges {
   /** How long an order that is no longer wanted waits to see if its first step was made. */
   private static final int LAST_TICKS = 4;
 
+  /** One is sent at each tick. */
+  private static final int MOST_KNOCKS = 30;
+
   /** One step of an order. */
   record Step(Member member, boolean add) {
     boolean isDoneIn(List<Member> voters) {
@@ -88,6 +91,7 @@ final class MemberChanges {
     final long nonce;
     final Set<Member> present = new HashSet<>();
     boolean shown;
+    int knocks;
 
     Hearing(PeerMessage.Change change, long nonce) {
       this.change = change;
@@ -97,6 +101,7 @@ final class MemberChanges {
 
   private final Member self;
   private final Peers peers;
+  private final Readers readers;
   private final Consumer<PeerMessage> toLeader;
   private final Loop loop;
   private @Nullable Order order;
@@ -109,6 +114,7 @@ final class MemberChanges {
   MemberChanges(
       Member self,
       Peers peers,
+      Readers readers,
       Loop loop,
       RandomGenerator random,
       Consumer<PeerMessage> toLeader,
@@ -118,6 +124,7 @@ final class MemberChanges {
     this.shownVoters = shownVoters;
     this.self = self;
     this.peers = peers;
+    this.readers = readers;
     this.toLeader = toLeader;
   }
 
@@ -324,7 +331,13 @@ final class MemberChanges {
       hearing = new Hearing(change, random.nextLong());
       hearings.put(asker, hearing);
     }
-    if (isCleared(hearing, voters)) {
+    // Every lookup may need the new member's word, which comes by UDP.
+    boolean counts = !change.add() || readers.answersKnock(peers.addressOf(member), hearing.nonce);
+    if (!counts && ++hearing.knocks > MOST_KNOCKS) {
+      return "%s answers no datagram at %s. Let UDP reach its peer port, and give it this island's island_secret"
+          .formatted(member.name(), peers.addressOf(member));
+    }
+    if (isCleared(hearing, voters) && counts) {
       hearings.remove(asker);
       if (member.equals(self)) {
         // A node whose log holds its own removal cannot be elected, yet the others might need that

@@ -174,7 +174,8 @@ final class Participant
         new CheckpointSender(
             environment, peers, this::pin, () -> applier().undisputedBarrier(), this::scrub);
     changes =
-        new MemberChanges(self, peers, environment.raft(), random, this::toLeader, shownVoters);
+        new MemberChanges(
+            self, peers, readers, environment.raft(), random, this::toLeader, shownVoters);
     catchUp = new CatchUp(data, policy, environment, peers, this::report, this::install);
     standing = new StatusReporter(self, environment, peers, checkpoints);
     alarms = environment.alarms();
@@ -593,7 +594,7 @@ final class Participant
     LOG.debug("leaving the log", cause);
     if (cause instanceof DamagedException) {
       if (damagedBefore && standing.othersAreAMajority()) {
-        awaitCheckpoint("is damaged (" + cause.getMessage() + ")");
+        awaitCheckpointOrReread("is damaged (" + cause.getMessage() + ")");
         return;
       }
       damagedBefore = true;
@@ -744,10 +745,7 @@ final class Participant
     switch (opener.open(retryTick > 0, !standing.ownDiskNearlyFull())) {
       case FolderOpener.Trusted(LogStore opened, Checkpoint checkpoint) -> run(opened, checkpoint);
       case FolderOpener.Untrusted(NodeAlarm alarm, String why) -> awaitCheckpoint(alarm, why);
-      case FolderOpener.Damaged(String why) -> {
-        awaitCheckpoint(why);
-        rereadTick = ticks + rereadPause;
-      }
+      case FolderOpener.Damaged(String why) -> awaitCheckpointOrReread(why);
     }
   }
 
@@ -827,6 +825,14 @@ final class Participant
     } catch (UncheckedIOException e) {
       LOG.warn("could not mark the data folder as old: {}", e.getMessage());
     }
+  }
+
+  /**
+   * The damage may be a fault that passes, and may have struck those who were to send the state.
+   */
+  private void awaitCheckpointOrReread(String why) {
+    awaitCheckpoint(why);
+    rereadTick = ticks + rereadPause;
   }
 
   private void awaitCheckpoint(String why) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.DamagedException;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.base.store.MemoryStore;
@@ -14,6 +15,7 @@ import interisland.cluster.log.LogRecord;
 import interisland.cluster.log.LogStore;
 import interisland.cluster.log.Member;
 import interisland.cluster.member.SimulatedIsland.Node;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +80,26 @@ class DiskFaultTest {
     island.assertConverges();
     assertThat(b.alarmKinds()).isEmpty();
     assertThat(Files.exists(b.disk.root().resolve("set-aside"))).isEqualTo(!fault.equals("empty"));
+  }
+
+  @Test
+  void aMajorityWhoseReadsFailTogetherComesBackEachTime() {
+    for (int time = 0; time < 3; time++) {
+      Node leader = island.leader();
+      List<Node> struck = island.followers();
+      for (Node node : struck) {
+        node.disk.onSync(
+            () -> {
+              throw new DamagedException("Input/output error", new IOException());
+            });
+      }
+      var _ = leader.propose(10);
+      island.run(500);
+      assertThat(struck).noneMatch(node -> node.condition() == Condition.RUNNING);
+      struck.forEach(node -> node.disk.onSync(() -> {}));
+      island.assertConverges();
+      island.run(2000);
+    }
   }
 
   @Test
