@@ -4,7 +4,7 @@ A reading of the code suspected it, and the independent check of hubs showed it 
 
 **Cause.** The hub tested only new requests against caveats, and not related or followed names.
 
-**Fix.** Such a name is closed at the hub as it is at the origin (`HubOffer.isClosed`). So every path parks it, and a request for it no longer sends the outpost round the hub.
+**Fix.** Such a name is closed at the hub as it is at the origin (`HubOffer.isClosed`). So every path parks it, and a request for it no longer sends the outpost round the hub. A denial that the hub doubts for an unknown cut is parked likewise.
 
 **Cost.** None is known.
 

@@ -564,6 +564,22 @@ class CutsTest {
     assertThat(hub.status("absent.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {FARM, "*.earth."})
+  void norDoesOneUnderAWildcardThatTheReplicaHas(String pattern) {
+    earth.update(EARTH, List.of(), List.of("*.earth.", "mail.earth."));
+    earth.add(FARM, NAMES);
+    holdEarthWhole(hub);
+    cutHubOffBehindABacklog();
+    earth.island.order(new FeedCommand.Hide(Archipelago.patterns(pattern)));
+    cutOff.clear();
+    sea.run(3000);
+
+    assertThat(hub.island.shows(EARTH, earth.island.zone(EARTH).head())).isFalse();
+    assertThat(hub.status("wiki.earth.")).isEqualTo(Answer.Status.OK);
+    assertThat(hub.status("absent.mail.earth.")).isEqualTo(Answer.Status.NXDOMAIN);
+  }
+
   @Test
   void aNameThatANewWildcardTakesOverByHidingIsNotDenied() {
     holdEarthWhole(hub);

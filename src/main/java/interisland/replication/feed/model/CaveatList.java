@@ -104,9 +104,12 @@ public final class CaveatList {
     return Collections.unmodifiableSortedMap(lingering);
   }
 
-  /** Sets what a lingering caveat waits for, or with null lifts it. */
+  /**
+   * Sets what a lingering caveat waits for, or with null lifts it. One that was never listed is
+   * told to nobody.
+   */
   public void linger(Name name, @Nullable Heir awaited) {
-    Row old = requireNonNull(ended.get(name));
+    Row old = ended.getOrDefault(name, new Row(false, 0, 0, null));
     put(name, new Row(false, old.since, old.version, awaited));
   }
 

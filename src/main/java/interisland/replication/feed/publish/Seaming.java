@@ -1,5 +1,6 @@
 package interisland.replication.feed.publish;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.federation.Deeds;
 import interisland.replication.feed.model.Feed;
@@ -10,10 +11,12 @@ import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Seam;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -44,15 +47,13 @@ record Seaming(Context context, Feed own, Predicate<Name> hidden) {
 
     for (Name cut : Stream.concat(delisted.stream(), returned(before)).toList()) {
       Listing heir = Deeds.nearest(cut, next);
-      if (heir != null
-          && heir.shape().whole()
-          && !heir.apex().equals(cut)
-          && needsSeam(heir, cut)) {
-        add(heir, cut);
+      if (heir != null && heir.shape().whole() && !heir.apex().equals(cut)) {
+        placeOfSeam(heir, cut).ifPresent(place -> add(heir, place));
       }
     }
     for (Name apex : own.seams.zones()) {
-      fold(apex, seam -> hidden.test(seam.name()));
+      fold(
+          apex, seam -> hidden.test(seam.name().isWildcard() ? seam.name().parent() : seam.name()));
       Listing listing = listed.get(apex);
       if (listing != null && own.catalog.get(listing.id()) == null) {
         own.seams.set(apex, own.seams.of(apex)); // subscribers dropped them with its last listing
@@ -61,15 +62,31 @@ record Seaming(Context context, Feed own, Predicate<Name> hidden) {
   }
 
   /**
-   * A hidden cut's seam casts doubt on the whole zone, so it is noted only if names go on there.
+   * A hidden cut's seam casts doubt on the whole zone, so it is noted only if names go on there. If
+   * a wildcard takes them, the seam is at that wildcard, and spares the replicas that have it.
    */
-  private boolean needsSeam(Listing heir, Name cut) {
+  private Optional<Name> placeOfSeam(Listing heir, Name cut) {
     Zone zone = context.zone(heir.apex());
-    if (zone == null || !hidden.test(cut)) {
-      return true;
+    Verdict verdict = zone == null || !hidden.test(cut) ? null : ProvedVerdicts.of(zone, cut);
+    if (verdict == null) {
+      return Optional.of(cut);
     }
-    Verdict verdict = zone.verdict(cut);
-    return verdict == null || verdict.kind() != Verdict.Kind.ABSENT;
+    return switch (verdict.kind()) {
+      case ABSENT, DELEGATED -> Optional.empty();
+      case REDIRECTED -> Optional.of(cut);
+      case EXISTS -> Optional.of(wildcardOr(cut, verdict.wildcardEncloser()));
+    };
+  }
+
+  private static Name wildcardOr(Name cut, int encloser) {
+    return encloser == 0
+        ? cut
+        : Name.fromWire(
+            new ByteWriter()
+                .u8(1)
+                .u8('*')
+                .raw(cut.wire(), cut.length() - encloser, encloser)
+                .toBytes());
   }
 
   private boolean isOurs(@Nullable Zone zone) {

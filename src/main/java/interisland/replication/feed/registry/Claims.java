@@ -133,6 +133,15 @@ public final class Claims {
             });
   }
 
+  /** Keeps a replica from denying any name until it is followed, and has reached this listing. */
+  void doubtUntilCaughtUp(Feed feed, Listing listing) {
+    if (!feed.caveats.has(listing.apex())) {
+      feed.caveats.linger(listing.apex(), new Heir(listing.id(), listing.sequence()));
+      context.editor().setCaveat(new Caveat(listing.apex(), feed.origin), true);
+      withLingering.add(feed.origin);
+    }
+  }
+
   /** Lets the zone deny the caveat's names again, and wakes their tickets. */
   void lift(Caveat caveat) {
     context.editor().setCaveat(caveat, false);

@@ -164,11 +164,18 @@ public record Remnants(Context context, Replicas replicas) {
       Listing listing = feed.catalog.get(apex);
       if (listing != null
           && isBehind(feed, listing, listing.sequence())
-          && seamsAhead(feed, apex).stream().anyMatch(seam -> seam.name().equals(apex))) {
+          && seamsAhead(feed, apex).stream().anyMatch(seam -> mayLieAnywhere(feed, apex, seam))) {
         apexes.add(apex);
       }
     }
     return feed.seams.setUncharted(apexes);
+  }
+
+  /** A replica that has a seam's wildcard already answers the hidden names as its origin does. */
+  private boolean mayLieAnywhere(Feed feed, Name apex, Seam seam) {
+    Zone zone = replica(feed, apex);
+    return seam.name().equals(apex)
+        || (seam.name().isWildcard() && (zone == null || !zone.exists(seam.name())));
   }
 
   /**
@@ -193,7 +200,7 @@ public record Remnants(Context context, Replicas replicas) {
   private void leaveAt(Feed feed, Name apex, Seam seam) {
     Name cut = seam.name();
     Listing above = Deeds.nearest(cut, feed.catalog::get);
-    if (above == null || !above.apex().equals(apex) || !isFree(feed, cut)) {
+    if (cut.isWildcard() || above == null || !above.apex().equals(apex) || !isFree(feed, cut)) {
       return;
     }
     Listing.Shape shape = above.shape();

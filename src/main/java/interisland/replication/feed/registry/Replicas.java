@@ -414,6 +414,10 @@ public final class Replicas {
     if (zone == null || !zone.info().origin().equals(feed.origin)) {
       return;
     }
+    // A carried replica takes no step until the holder's whole copy is in, which can take hours.
+    if (feed.forks.isCarried(listing.apex())) {
+      claims.get().doubtUntilCaughtUp(feed, listing);
+    }
     long confirmedAt = zone.info().confirmedAt();
     boolean withheld = zone.info().behind();
     Holding holding = feed.holdings.get(listing.id());

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * A place in a zone where a cut has ended. A replica from before this version of the zone may lack
- * the names at and below it. A seam at the zone's own apex stands for any number of others.
+ * the names at and below it. A seam at the zone's own apex stands for any number of others. One at
+ * a wildcard stands for hidden cuts whose names that wildcard has taken.
  */
 public record Seam(Name name, long epoch, long sequence) {
   /** A zone has at most this many seams beside the one at its apex. */

@@ -83,10 +83,15 @@ final class HubOffer implements Offer, NameResolver {
     return zone.info().withheld() || zone.soa() == null;
   }
 
-  /** As at the origin, a name that misses for a caveat waits alone, however it came to be asked. */
+  /** A denial that the hub's own hosts would not get waits alone, however it came to be asked. */
   @Override
   public boolean isClosed(Name name) {
-    return awaitsList(name) || awaitsCaveat(name);
+    return awaitsList(name) || awaitsCaveat(name) || awaitsCuts(name);
+  }
+
+  private boolean awaitsCuts(Name name) {
+    Zone zone = UnknownCuts.doubtedZone(zones(), name);
+    return zone != null && zone.whole() && has(zone);
   }
 
   private boolean awaitsCaveat(Name name) {
