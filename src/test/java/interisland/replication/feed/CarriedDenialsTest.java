@@ -31,8 +31,7 @@ class CarriedDenialsTest extends AbsentSubscriber {
     assertThat(statusAtMars("new")).isEqualTo(Status.MISS);
     assertThat(statusAtMars("host1")).isEqualTo(Status.OK);
 
-    sea.network.bytesPerSecond = 0;
-    sea.run(130_000);
+    sea.run(1_500_000);
     sea.awaitEqual(FARM, luna, mars);
     assertThat(statusAtMars("new")).isEqualTo(Status.OK);
     assertThat(statusAtMars("absent")).isEqualTo(Status.NXDOMAIN);
