@@ -55,14 +55,17 @@ public final class Updater {
 
   private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
 
-  /** For how long a client is taken to wait for a signed update. One second is rounding. */
+  /** For how long a client is taken to wait for a signed update. */
   private static final long SIGNED_PATIENCE_MS = 2000;
+
+  /** By how much a time of signing may be rounded down. */
+  private static final long ROUNDING_MS = 1000;
 
   /**
    * How an RFC 2136 request came.
    *
    * @param connection a random number for its TCP connection, or else {@link #NO_CONNECTION}
-   * @param ageMs how long ago it may have been sent
+   * @param ageMs how long ago the second began in which it was signed
    */
   public record Arrival(InetAddress client, long connection, long ageMs, Editor editor) {}
 
@@ -139,10 +142,10 @@ public final class Updater {
             () -> headroom.makeFor(jump.apex(), jump.serial()).thenApply(_ -> Applied.NONE));
       }
       if (large) {
-        requests.add(large(transaction, sender.editor(), permit));
+        requests.add(large(transaction, sender.editor().about(List.of()), permit));
       } else {
         if (batch.size() == 0) {
-          sender.editor().write(batch.u8(Requests.FROM)).u8(Requests.TRANSACTIONS);
+          sender.editor().about(List.of()).write(batch.u8(Requests.FROM)).u8(Requests.TRANSACTIONS);
         }
         int before = batch.size();
         transaction.write(batch);
@@ -220,7 +223,10 @@ public final class Updater {
       Message message, Arrival arrival, BooleanSupplier inTime, Runnable right) {
     long connection = arrival.connection();
     long host = Sender.hostOf(arrival.client());
-    var heard = Sender.Heard.ago(0, replica.clock(), arrival.ageMs(), SIGNED_PATIENCE_MS);
+    long rounding = Math.min(arrival.ageMs(), ROUNDING_MS);
+    var heard =
+        Sender.Heard.ago(
+            0, replica.clock(), arrival.ageMs() - rounding, SIGNED_PATIENCE_MS - rounding);
     Supplier<Lease> permit = permit(right, new Sender(host, host, () -> heard));
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {
@@ -241,13 +247,13 @@ public final class Updater {
     if (weight > DynamicUpdate.MAX_WEIGHT) {
       return CompletableFuture.completedFuture(Rcode.REFUSED);
     }
-    ByteWriter out = arrival.editor().write(new ByteWriter().u8(Requests.FROM));
+    ByteWriter out =
+        arrival.editor().about(update.emptied()).write(new ByteWriter().u8(Requests.FROM));
     if (message.getTSIG() != null) {
       Receipts.Stub stub = Receipts.Stub.of(message.getTSIG(), replica.clock());
       // Asked only once the deadline is set, so that no pause falls between the two tests.
       (inTime.getAsBoolean() ? stub : stub.overdue()).write(out.u8(Requests.SIGNED));
-      SigningOrder.Signing.of(message.getTSIG(), arrival.client(), connection != NO_CONNECTION)
-          .write(out);
+      SigningOrder.Signing.of(message.getTSIG(), arrival, replica.clock()).write(out);
     } else {
       out.u8(Requests.DYNAMIC);
     }
