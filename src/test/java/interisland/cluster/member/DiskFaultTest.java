@@ -93,8 +93,12 @@ class DiskFaultTest {
               throw new DamagedException("Input/output error", new IOException());
             });
       }
+      // Neither hears of the other's failure before its own.
+      island.network.cut(struck.getFirst().member.address(), struck.getLast().member.address());
+      island.network.cut(struck.getLast().member.address(), struck.getFirst().member.address());
       var _ = leader.propose(10);
       island.run(500);
+      island.network.heal();
       assertThat(struck).noneMatch(node -> node.condition() == Condition.RUNNING);
       struck.forEach(node -> node.disk.onSync(() -> {}));
       island.assertConverges();
