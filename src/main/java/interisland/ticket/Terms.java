@@ -4,7 +4,7 @@ package interisland.ticket;
  * What the ticket loop needs of the replicated state, as of the end of one command.
  *
  * @param generation that of the store which they were read from
- * @param names held or awaited on demand
+ * @param spare how many more names may be asked for, before the reserve for quiet hosts
  * @param stored only for the calls that any thread may make
  * @param ids for the ticket loop alone; they are right for the era and the tickets counted here
  */
@@ -15,9 +15,8 @@ record Terms(
     TicketStore stored,
     long issued,
     long open,
-    long names,
-    long limitPerAddress,
-    long nameLimit) {
+    long spare,
+    long limitPerAddress) {
   /**
    * Whether a ticket is so far within the limits that a node may issue it with no word from the
    * log. Each voter's unfolded tickets may take an equal part of half the room that is left. The
@@ -26,7 +25,7 @@ record Terms(
   boolean allow(byte[] address, long ofAddress, long ofAll) {
     long parts = 2L * era.voters().size();
     long mostPending = limitPerAddress - ofAddress * parts;
-    return ofAll * parts <= nameLimit - nameLimit / Tickets.RESERVE_DIVISOR - names
+    return ofAll * parts <= spare
         && (open <= mostPending || stored.counts.peekPending(address) <= mostPending);
   }
 }

@@ -22,6 +22,7 @@ import interisland.replication.partial.Partials;
 import interisland.replication.partial.ask.Arrival;
 import interisland.replication.partial.ask.Fetch;
 import interisland.replication.partial.ask.PartialListener;
+import interisland.replication.partial.ask.Room;
 import interisland.replication.partial.wire.Turn;
 import interisland.ticket.TicketCommand.Issued;
 import interisland.zone.Head;
@@ -51,12 +52,15 @@ public final class Tickets implements StateModule<TicketCommand> {
   public static final long KEEP_ANSWERED_MS = Duration.ofDays(30).toMillis();
 
   /**
-   * The last tenth of the name limit is kept for addresses that have had less than a hundredth of
-   * that reserve.
+   * The last tenth of the room for names is kept for addresses that have had less than a hundredth
+   * of that reserve.
    */
-  static final int RESERVE_DIVISOR = 10;
+  private static final int RESERVE_DIVISOR = 10;
 
   private static final int RESERVE_SHARES = 100;
+
+  /** Turns a room in bytes into names, for those shares. */
+  private static final int USUAL_NAME_BYTES = 256;
 
   /** Enough for the names of one full reply. */
   private static final int SLICES_A_RELEASE = 2;
@@ -110,6 +114,11 @@ public final class Tickets implements StateModule<TicketCommand> {
     chore = new LeaderTask(replica, this::due);
     Arrivals arrivals = new Arrivals();
     partials.listen(arrivals);
+    partials
+        .room()
+        .connect(
+            () -> loaded == null ? DEFAULT_NAME_LIMIT : nameLimit,
+            () -> loaded == null ? 0 : loaded.ticketStore.open());
     ledger.listen(arrivals);
   }
 
@@ -377,9 +386,10 @@ public final class Tickets implements StateModule<TicketCommand> {
             ticketStore,
             issued,
             open,
-            partials.names(),
-            limitPerAddress,
-            nameLimit);
+            partials.room().takesOrigin(Room.Mark.SPARE)
+                ? partials.room().asksBelow(Room.Mark.SPARE)
+                : 0,
+            limitPerAddress);
     standing.follow();
     usedOwnSecret = unusedSecret() == null;
     if (before == null || !before.era().equals(era)) {
@@ -451,8 +461,8 @@ public final class Tickets implements StateModule<TicketCommand> {
             Refusal.Reason.TOO_MANY,
             "this address has reached its limit of " + limitPerAddress + " pending tickets");
       }
-      String full = missed ? whyNoFurtherName(application.address()) : null;
-      if (full != null && !partials.isComing(answer.last(), question.type())) {
+      String full = missed ? whyNoRoom(application, answer.last()) : null;
+      if (full != null) {
         return denied(Refusal.Reason.TOO_MANY, full);
       }
       Added added = add(application, fingerprint, ticket != null, answer);
@@ -495,16 +505,15 @@ public final class Tickets implements StateModule<TicketCommand> {
    * Why the address may not ask for a further name, or null if it may. Junk stays for weeks, so one
    * host's must not take the last of the room.
    */
-  private @Nullable String whyNoFurtherName(byte[] address) {
-    long room = nameLimit - partials.names();
-    if (room <= 0) {
-      return "this island holds or awaits its limit of " + nameLimit + " names on demand";
-    }
-    long reserve = nameLimit / RESERVE_DIVISOR;
-    return room <= reserve
-            && ticketStore().counts.issuedTo(address) >= Math.ceilDiv(reserve, RESERVE_SHARES)
-        ? "this island is near its limit of names on demand, and keeps the rest for other addresses"
-        : null;
+  private @Nullable String whyNoRoom(TicketRequest application, Name name) {
+    Room room = partials.room();
+    long fitting = Math.min(nameLimit, room.bytes() / USUAL_NAME_BYTES);
+    long share = Math.ceilDiv(fitting / RESERVE_DIVISOR, RESERVE_SHARES);
+    boolean quiet = ticketStore().counts.issuedTo(application.address()) < share;
+    Room.Mark mark = quiet ? Room.Mark.ASKED : Room.Mark.SPARE;
+    return room.isOutOfMemory()
+        ? room.whyFull(mark, false)
+        : partials.whyNoRoom(name, application.question().type(), mark);
   }
 
   private static Issued denied(Refusal.Reason reason, String message) {

@@ -20,8 +20,10 @@ final class Contents {
    * @param size the number of names that own records or have a verdict
    * @param cutLengths the owners of delegations and DNAMEs
    * @param wildcardLengths the parents of wildcards
+   * @param heldBytes what a partial replica's entries take. It is 0 in one that 0.7 saved, until
+   *     that first changes
    */
-  record Summary(boolean whole, long size, long cutLengths, long wildcardLengths) {}
+  record Summary(boolean whole, long size, long cutLengths, long wildcardLengths, long heldBytes) {}
 
   private final TableWriter writer;
   private final Name apex;
@@ -29,6 +31,7 @@ final class Contents {
   private long size;
   private long cutLengths;
   private long wildcardLengths;
+  private long heldBytes;
   private @Nullable WrittenEntries written;
 
   Contents(TableWriter writer, Summary summary) {
@@ -38,13 +41,14 @@ final class Contents {
     size = summary.size();
     cutLengths = summary.cutLengths();
     wildcardLengths = summary.wildcardLengths();
+    heldBytes = summary.heldBytes();
     if (whole) {
       writer.holdsWholeZone();
     }
   }
 
   static Contents empty(Name apex, boolean whole, ShardImage.Room room) {
-    return new Contents(TableWriter.empty(apex, room), new Summary(whole, 0, 0, 0));
+    return new Contents(TableWriter.empty(apex, room), new Summary(whole, 0, 0, 0, 0));
   }
 
   TableWriter writer() {
@@ -52,7 +56,7 @@ final class Contents {
   }
 
   Summary summary() {
-    return new Summary(whole, size, cutLengths, wildcardLengths);
+    return new Summary(whole, size, cutLengths, wildcardLengths, heldBytes);
   }
 
   /** Takes back all that was written after a version was frozen. */
@@ -79,6 +83,7 @@ final class Contents {
     size = itsSummary.size();
     cutLengths = itsSummary.cutLengths();
     wildcardLengths = itsSummary.wildcardLengths();
+    heldBytes = itsSummary.heldBytes();
   }
 
   /** Replaces a name's {@link Records}, using the node as scratch. */
@@ -132,13 +137,22 @@ final class Contents {
 
   void hold(Name name, @Nullable Verdict verdict) {
     require(name, false);
+    if (heldBytes == 0 && size > 0) {
+      writer.latest().forEach(_ -> true, entry -> heldBytes += bytesOf(entry));
+    }
     Node node = new Node();
     writer.latest().seek(name.wire(), 0, name.length(), name.hash(), node);
     boolean held = node.exists();
     if (held || verdict != null) {
+      heldBytes -= bytesOf(node);
       node.set(name, name.length() - apex.length(), verdict);
+      heldBytes += bytesOf(node);
       size += write(name.hash(), held, node, node);
     }
+  }
+
+  private static long bytesOf(Node entry) {
+    return entry.exists() ? entry.recordsTo() + Verdict.ENTRY_BYTES : 0;
   }
 
   /** Returns 1 if the name came into being, and -1 if it ceased to exist. */

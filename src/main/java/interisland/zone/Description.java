@@ -24,8 +24,16 @@ record Description(
             .withBarred((flags & 2) != 0)
             .withUnsound((flags & 4) != 0),
         new Head(in.u64(), in.u64(), in.sized(), in.sized()),
-        new Contents.Summary(in.u8() == 1, in.u64(), in.u64(), in.u64()),
+        readSummary(in),
         in.u8() == 1 ? Rr.read(in) : null);
+  }
+
+  /** A partial replica has no masks, and its bytes stand in place of the first. */
+  private static Contents.Summary readSummary(ByteReader in) {
+    boolean whole = in.u8() == 1;
+    long size = in.u64();
+    long first = in.u64();
+    return new Contents.Summary(whole, size, whole ? first : 0, in.u64(), whole ? 0 : first);
   }
 
   ByteWriter write(ByteWriter out) {
@@ -33,7 +41,8 @@ record Description(
     out.u8(info.reasons() | (info.barred() ? 2 : 0) | (info.unsound() ? 4 : 0));
     out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
     out.u8(summary.whole() ? 1 : 0).u64(summary.size());
-    out.u64(summary.cutLengths()).u64(summary.wildcardLengths());
+    out.u64(summary.whole() ? summary.cutLengths() : summary.heldBytes())
+        .u64(summary.wildcardLengths());
     out.u8(soa == null ? 0 : 1);
     if (soa != null) {
       soa.write(out);

@@ -16,6 +16,7 @@ final class TableZones implements Zones {
   private final long unmeasuredOutage;
   private final Ancestors aboveZones;
   private final Ancestors aboveClaims;
+  private final long partialBytes;
 
   TableZones(
       NameTrie<TableZone> zones,
@@ -23,7 +24,9 @@ final class TableZones implements Zones {
       NameTrie<List<Caveat>> caveats,
       Map<String, Long> confirmations,
       Ancestors aboveZones,
-      Ancestors aboveClaims) {
+      Ancestors aboveClaims,
+      long partialBytes) {
+    this.partialBytes = partialBytes;
     this.aboveZones = aboveZones;
     this.aboveClaims = aboveClaims;
 
@@ -94,6 +97,11 @@ final class TableZones implements Zones {
   @Override
   public long unmeasuredOutage() {
     return unmeasuredOutage;
+  }
+
+  @Override
+  public long partialBytes() {
+    return partialBytes;
   }
 
   List<TableZone> zones() {

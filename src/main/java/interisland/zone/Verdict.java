@@ -47,6 +47,21 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
 
   public static final int EVERY_TYPE = 0;
 
+  /** What a table takes for a name beside its entry. */
+  static final int ENTRY_BYTES = 16;
+
+  /** About what a partial replica takes to hold it, for a name this much longer than the apex. */
+  public long heldBytes(int keyBytes) {
+    long bytes = ENTRY_BYTES + keyBytes + 2L;
+    for (Rr record : records) {
+      bytes += Records.HEADER_BYTES + record.data().length;
+    }
+    for (Rr record : glue) {
+      bytes += record.owner().length() + Records.HEADER_BYTES + record.data().length;
+    }
+    return bytes;
+  }
+
   public static Rr authentic(Name name) {
     return confirmedAt(name, AUTHENTIC, 0);
   }

@@ -79,6 +79,7 @@ public final class ZoneTables implements ZoneEditor {
   private Map<String, Long> confirmations = new HashMap<>();
   private ZoneChanges changes = new ZoneChanges();
   private long editedBytes;
+  private long partialBytes;
   private boolean confirmationsShared;
   private Consumer<Name> listener = _ -> {};
   private @Nullable TableZones snapshot;
@@ -448,15 +449,24 @@ public final class ZoneTables implements ZoneEditor {
         if (zone != null && Tidier.mayBeDue(zone.contents.writer())) {
           untidy.computeIfAbsent(apex, _ -> new Tidier(zone.contents.writer()));
         }
-        if ((zone == null) != (zones.get(apex.wire(), 0, apex.length()) == null)) {
+        TableZone before = zones.get(apex.wire(), 0, apex.length());
+        if ((zone == null) != (before == null)) {
           aboveZones = zone == null ? aboveZones.without(apex) : aboveZones.with(apex);
         }
-        zones = zones.with(apex, zone == null ? null : zone.freeze());
+        TableZone after = zone == null ? null : zone.freeze();
+        partialBytes += heldBytes(after) - heldBytes(before);
+        zones = zones.with(apex, after);
       }
       confirmationsShared = true;
-      snapshot = new TableZones(zones, claims, caveats, confirmations, aboveZones, aboveClaims);
+      snapshot =
+          new TableZones(
+              zones, claims, caveats, confirmations, aboveZones, aboveClaims, partialBytes);
     }
     return snapshot;
+  }
+
+  private static long heldBytes(@Nullable TableZone zone) {
+    return zone == null ? 0 : zone.summary().heldBytes();
   }
 
   private void take(Origins origins) {

@@ -79,6 +79,9 @@ public interface Zones {
   /** The time after which the island may have been off for longer than its clocks show, or 0. */
   long unmeasuredOutage();
 
+  /** What the entries of all partial replicas take. It is the same on every node. */
+  long partialBytes();
+
   default boolean isStale(Zone zone, long now) {
     return zone.info().isStaleAt(ageMs(zone, now));
   }

@@ -74,7 +74,7 @@ class SweepTest {
   @Test
   void snapshotsAndRevertsKeepTheirEntriesWhileOneBusyNameMovesEveryShard() {
     TableWriter writer = table(10);
-    Contents contents = new Contents(writer, new Contents.Summary(true, 0, 0, 0));
+    Contents contents = new Contents(writer, new Contents.Summary(true, 0, 0, 0, 0));
     IntStream.range(0, NAMES).forEach(number -> put(contents, number, 1));
     NameTable before = writer.freeze();
 

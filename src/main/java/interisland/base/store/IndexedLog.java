@@ -174,6 +174,12 @@ public final class IndexedLog {
     return entries;
   }
 
+  /** Gives back the memory that it can fill again from the store. */
+  public synchronized void rest() {
+    index.rest();
+    pages.rest();
+  }
+
   /** Writes what is only in memory. */
   public synchronized void flush() {
     pages.flush();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * in memory once it is known, which takes one bit for each record. The log's lock guards it.
  */
 final class LiveRecords {
-  private static final int SLOTS = 4096;
+  private static final int MAX_SLOTS = 4096;
 
   private static final class Block {
     final long number;
@@ -54,8 +54,8 @@ final class LiveRecords {
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final List<Block> unsaved = new ArrayList<>();
 
-  /** Some of the blocks, each in the slot of its number. */
-  private final @Nullable Block[] used = new Block[SLOTS];
+  /** Some of the blocks, each in the slot of its number. It grows with them. */
+  private @Nullable Block[] used = new Block[1];
 
   LiveRecords(Store store, LogKeys keys, LogShape shape) {
     this.store = store;
@@ -88,7 +88,7 @@ final class LiveRecords {
     changed(block);
     if (--block.count == 0) {
       blocks.remove(block.number);
-      used[(int) (block.number % SLOTS)] = null;
+      used[slot(block.number)] = null;
     }
   }
 
@@ -162,13 +162,19 @@ final class LiveRecords {
 
   private @Nullable Block blockOf(long place) {
     long number = place >>> shape.blockBits();
-    int slot = (int) (number % SLOTS);
-    Block block = used[slot];
+    Block block = used[slot(number)];
     if (block == null || block.number != number) {
+      if (used.length < Math.min(MAX_SLOTS, 2 * blocks.size())) {
+        used = new Block[2 * used.length];
+      }
       block = blocks.get(number);
-      used[slot] = block;
+      used[slot(number)] = block;
     }
     return block;
+  }
+
+  private int slot(long number) {
+    return (int) number & (used.length - 1);
   }
 
   private int pageInBlock(long place) {

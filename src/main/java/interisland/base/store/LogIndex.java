@@ -19,6 +19,9 @@ final class LogIndex {
   /** Merging steps for each segment that is added. All tiers together need 96 at most. */
   private static final int STEPS_A_SEGMENT = 256;
 
+  /** So few newest entries are not worth reading again. */
+  private static final int RESTLESS_ENTRIES = 1024;
+
   /**
    * All that a search needs. It is replaced under the lock, and a run's rows outlast its listing.
    *
@@ -162,6 +165,13 @@ final class LogIndex {
   void load() {
     if (parts == null) {
       parts = new Parts(listRuns(new IndexRun[0]), readNewest());
+    }
+  }
+
+  /** Reads the newest entries again, which leaves out those of deleted pages. */
+  void rest() {
+    if (parts != null && parts().newest.size() > RESTLESS_ENTRIES) {
+      publish(readNewest());
     }
   }
 

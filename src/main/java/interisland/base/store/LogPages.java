@@ -23,10 +23,14 @@ final class LogPages {
   private final Store store;
   private final LogKeys keys;
   private final LogShape shape;
-  private final long[] cachedNumbers = new long[CACHED_PAGES];
+
+  /**
+   * The cache is made for the first full page, since an island may have thousands of small logs.
+   */
+  private long[] cachedNumbers = {};
 
   /** Null stands for a page that was deleted. */
-  private final @Nullable LogPage[] cached = new LogPage[CACHED_PAGES];
+  private @Nullable LogPage[] cached = {};
 
   /** The items after the last full page. */
   private List<byte[]> open = new ArrayList<>();
@@ -40,7 +44,6 @@ final class LogPages {
     this.shape = shape;
     this.live = live;
     this.neighbours = neighbours;
-    Arrays.fill(cachedNumbers, -1);
     byte[] row = store.get(keys.end());
     if (row != null) {
       ByteReader in = new ByteReader(row);
@@ -115,10 +118,17 @@ final class LogPages {
     }
     long number = shape.page(place);
     int at = (int) (number % CACHED_PAGES);
-    if (cachedNumbers[at] != number) {
+    if (cached.length == 0 || cachedNumbers[at] != number) {
       cache(number, store.get(keys.records(number)));
     }
     return cached[at];
+  }
+
+  /** Lets go of the cached pages. */
+  void rest() {
+    cached = new LogPage[0];
+    cachedNumbers = new long[0];
+    neighbours.clear();
   }
 
   void flush() {
@@ -141,6 +151,11 @@ final class LogPages {
   }
 
   private void cache(long number, byte @Nullable [] row) {
+    if (cached.length == 0) {
+      cached = new LogPage[CACHED_PAGES];
+      cachedNumbers = new long[CACHED_PAGES];
+      Arrays.fill(cachedNumbers, -1);
+    }
     int at = (int) (number % CACHED_PAGES);
     cached[at] = row == null ? null : new LogPage(row, shape.pageSize());
     cachedNumbers[at] = number;

@@ -18,6 +18,10 @@ final class Neighbours {
    */
   private long[] slots = {};
 
+  void clear() {
+    slots = new long[0];
+  }
+
   void note(long hash, long place) {
     if (slots.length == 0) {
       slots = new long[1 << SLOT_BITS];

@@ -58,6 +58,10 @@ final class NewestEntries {
     }
   }
 
+  int size() {
+    return size;
+  }
+
   void add(long hash, long place) {
     if (size + 1 == table.entries.length) {
       grow();

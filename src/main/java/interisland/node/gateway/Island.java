@@ -67,7 +67,6 @@ public record Island(
     directory.connect(transport.notices());
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
-    partials.limitNamesTo(tickets::nameLimit);
     transport.onRollback(tickets::wentBack);
     transport.yieldWhile(tickets::foldsLag);
     feeds.events().listen(FeedEvent.FormedAgain.class, _ -> tickets.restored());

@@ -41,7 +41,7 @@ record HubRequests(
 
   @Override
   public boolean ask(String origin, Name name, Turn turn, boolean confirm) {
-    if (!isOutstanding(origin, name) && !partials.hasRoom()) {
+    if (!isOutstanding(origin, name) && !partials.hasRoom(origin)) {
       return false;
     }
     Origin asked = asking.get().origin(origin);
@@ -54,7 +54,7 @@ record HubRequests(
 
   @Override
   public void follow(String origin, Name name) {
-    if (partials.hasRoom()) {
+    if (partials.hasRoom(origin)) {
       asking.get().origin(origin).follow(name);
     }
   }

@@ -1,5 +1,6 @@
 package interisland.replication.partial;
 
+import interisland.replication.partial.ask.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Refusal;
@@ -49,6 +50,18 @@ class RandomEditsTest {
     }
   }
 
+  /** Verdicts are declined all the time here, and no digest may then call for a repair. */
+  @Test
+  void soAreTheyOnIslandsWithLittleRoom(@TempDir Path folder) throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+      Run run = new Run(seed, folder, seed % 2 == 0);
+      for (Island asker : run.askers) {
+        asker.partials.offerRoom(9000 + 100L * seed);
+      }
+      run.run();
+    }
+  }
+
   private static final class Run {
     private final int seed;
     private final Path folder;
@@ -86,9 +99,9 @@ class RandomEditsTest {
             asker.replica.entry(() -> asker.partials.want(name, Type.A, false, Turn.of(9999, 0)));
           }
         } else if (choice < 58 && !signed.isEmpty()) {
-          asker.ask(List.copyOf(signed).get(random.nextInt(signed.size())).owner().toString());
+          ask(asker, List.copyOf(signed).get(random.nextInt(signed.size())).owner().toString());
         } else if (choice < 75) {
-          asker.ask(name(4));
+          ask(asker, name(4));
         } else if (choice < 80) {
           world.link(random.nextInt(3) > 0);
         } else if (choice < 81) {
@@ -118,7 +131,17 @@ class RandomEditsTest {
       }
     }
 
+    private static void ask(Island asker, String name) {
+      try {
+        asker.ask(name);
+      } catch (Refusal refusal) {
+        assertThat(asker.partials.room().asksBelow(Room.Mark.SPARE)).isNotPositive();
+      }
+    }
+
     private void check(Island asker) {
+      assertThat(asker.zones.snapshot().partialBytes() / 3 * 2)
+          .isLessThanOrEqualTo(asker.partials.room().bytes());
       Zone held = asker.zone(APEX);
       if (held == null) {
         return;

@@ -26,6 +26,7 @@ record LateReader(
     Repairs repairs,
     Recovery recovery,
     EarlyReplies early,
+    Intake intake,
     PartialListener listener) {
   boolean isDue(Origin origin) {
     return sealedZone(origin) != null || due(origin) != null;
@@ -125,6 +126,7 @@ record LateReader(
               && !repairs.has(origin, apex)
               && !lists.isForked(apex);
       long digest = zone == null || zone.size() == 0 ? 0 : drafts.digest(apex);
+      Intake.Run room = intake.late(origin, section);
       for (Item item : section.items()) {
         Name name = item.name();
         Origin.Wanted wanted = origin.wanted(name);
@@ -143,6 +145,9 @@ record LateReader(
                 && item.verdict() != null
                 && wanted.sentAt() <= reply.heard()
                 && requireNonNull(zone).verdict(name) == null;
+        if (right && room.admit(item).verdict() == null) {
+          continue;
+        }
         if (right) {
           replica.zones().hold(apex, name, item.verdict());
           digest += ReplySection.digest(apex, name, item.verdict());

@@ -16,6 +16,9 @@ public final class NameCount {
   private long unsaved;
   private boolean changed;
 
+  /** The sum of the {@link RequestBacklog backlogs}, which are stored by themselves. */
+  long awaited;
+
   NameCount(Store store) {
     this.store = store;
   }

@@ -1,5 +1,6 @@
 package interisland.replication.partial.ask;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.ByteWriter;
@@ -35,17 +36,20 @@ public final class Outstanding {
   private final byte[] amendments;
   private final byte[] salt;
   private final IndexedLog log;
-  private final MessageDigest digest = Sha256.newDigest();
-  private final MessageDigest peeking = Sha256.newDigest();
+  private final RecentRequests recent;
+
+  /** Keeps this origin's keys apart in the cache, from those of one that has the same salt. */
+  private final long mark;
 
   /** The name that the state loop last hashed, since it mostly changes what it has just read. */
   private @Nullable Name lastName;
 
   private Key lastKey = new Key(0, 0);
-  private volatile RecentRequests recent = new RecentRequests();
 
-  /** The origin must have its row in {@link PartialTable#ORIGINS}. */
-  public Outstanding(Store store, String origin) {
+  /** The origin must have its row in {@link PartialTable#ORIGINS}. All origins share the cache. */
+  Outstanding(Store store, String origin, RecentRequests recent) {
+    this.recent = recent;
+    mark = ByteBuffer.wrap(Sha256.of(origin.getBytes(UTF_8))).getLong();
     this.store = store;
     amendments = PartialTable.AMENDED.key(origin).toBytes();
     salt = requireNonNull(store.get(PartialTable.ORIGINS.key(origin).toBytes()));
@@ -63,10 +67,7 @@ public final class Outstanding {
    * for long.
    */
   Origin.@Nullable Wanted peek(Name name) {
-    Key key;
-    synchronized (peeking) {
-      key = hash(name, peeking);
-    }
+    Key key = hash(name, recent.peeking);
     Kept kept = recent.find(key);
     if (kept == null && log.mayHave(key.high)) {
       synchronized (this) {
@@ -147,9 +148,10 @@ public final class Outstanding {
     return names;
   }
 
-  /** Gives the cache's memory back. */
+  /** Gives the caches' memory back, once no name is outstanding. */
   synchronized void rest() {
-    recent = new RecentRequests();
+    recent.rest();
+    log.rest();
   }
 
   /** Writes what is only in memory. */
@@ -188,16 +190,19 @@ public final class Outstanding {
 
   private Key key(Name name) {
     if (!name.equals(lastName)) {
-      lastKey = hash(name, digest);
+      lastKey = hash(name, recent.digest);
       lastName = name;
     }
     return lastKey;
   }
 
   private Key hash(Name name, MessageDigest with) {
-    with.update(salt);
-    ByteBuffer words = ByteBuffer.wrap(with.digest(name.wire()));
-    return new Key(words.getLong() | 1, words.getLong());
+    ByteBuffer words;
+    synchronized (with) {
+      with.update(salt);
+      words = ByteBuffer.wrap(with.digest(name.wire()));
+    }
+    return new Key(words.getLong() | 1, words.getLong() ^ mark);
   }
 
   private byte[] amendment(long place) {

@@ -1,11 +1,13 @@
 package interisland.replication.partial.ask;
 
+import interisland.base.codec.Sha256;
 import interisland.replication.partial.wire.Turn;
+import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the {@link Outstanding} names that were lately used, in at most 12 MiB. It may forget
- * any name at any time. Any thread may call.
+ * A cache of the {@link Outstanding} names that were lately used, of all origins, in at most 12
+ * MiB. It may forget any name at any time. Any thread may call.
  */
 final class RecentRequests {
   private static final int MAX_SLOTS = 1 << 18;
@@ -26,6 +28,18 @@ final class RecentRequests {
 
   private long[] words = new long[WAYS * WORDS];
   private int used;
+
+  // For the state loop, and for other threads. Whoever uses one holds its lock.
+  final MessageDigest digest = Sha256.newDigest();
+  final MessageDigest peeking = Sha256.newDigest();
+
+  /** Gives its memory back, if it holds no name. */
+  synchronized void rest() {
+    if (used == 0 && highs.length > WAYS) {
+      highs = new long[WAYS];
+      words = new long[WAYS * WORDS];
+    }
+  }
 
   synchronized Outstanding.@Nullable Kept find(Outstanding.Key key) {
     int at = slotOf(key.high(), key.low()) * WORDS;

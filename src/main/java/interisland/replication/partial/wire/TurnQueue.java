@@ -6,24 +6,38 @@ import interisland.base.store.PagedQueue;
 import interisland.base.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Stored requests, taken by {@link Turn#level} and then in order. The state loop owns it. */
 public final class TurnQueue {
   /** A request, and the number that was queued with it. */
   public record Noted(NameRequest request, long note) {}
 
-  private final PagedQueue[] levels = new PagedQueue[Turn.LEVELS];
+  private final Store store;
+  private final byte[] prefix;
+
+  /** A level has a queue only while it is in use, since an island may have thousands of these. */
+  private final NavigableMap<Integer, PagedQueue> levels = new TreeMap<>();
+
   private boolean changed;
 
   public TurnQueue(Store store, String island, PartialTable table) {
-    for (int level = 0; level < levels.length; level++) {
-      levels[level] = new PagedQueue(store, table.key(island).u8(level).toBytes());
-    }
+    this.store = store;
+    prefix = table.key(island).toBytes();
+    IntStream.range(0, Turn.LEVELS).forEach(this::level);
+    levels.values().removeIf(PagedQueue::isEmpty);
+  }
+
+  private PagedQueue level(int level) {
+    return levels.computeIfAbsent(
+        level, _ -> new PagedQueue(store, new ByteWriter().raw(prefix).u8(level).toBytes()));
   }
 
   public void add(NameRequest request) {
     changed = true;
-    levels[request.turn().level()].add(request.toBytes());
+    level(request.turn().level()).add(request.toBytes());
   }
 
   /** Queues a request, with a number for {@link #takeNoted} to give back. */
@@ -31,26 +45,27 @@ public final class TurnQueue {
     changed = true;
     byte[] bytes = request.toBytes();
     ByteWriter item = new ByteWriter(bytes.length + ByteWriter.varintBytes(note));
-    levels[request.turn().level()].add(item.raw(bytes).varint(note).finish());
+    level(request.turn().level()).add(item.raw(bytes).varint(note).finish());
   }
 
   /** The level of the next request, or {@link Turn#LEVELS} if there is none. */
   public int nextLevel() {
-    int level = 0;
-    while (level < levels.length && levels[level].isEmpty()) {
-      level++;
+    for (var level : levels.entrySet()) {
+      if (!level.getValue().isEmpty()) {
+        return level.getKey();
+      }
     }
-    return level;
+    return Turn.LEVELS;
   }
 
   public boolean isEmpty() {
-    return nextLevel() == levels.length;
+    return nextLevel() == Turn.LEVELS;
   }
 
   /** Whether the next request belongs to this lane. */
   public boolean hasNext(boolean bulk) {
     int level = nextLevel();
-    return level < levels.length && bulk == (level >= Turn.BULK);
+    return level < Turn.LEVELS && bulk == (level >= Turn.BULK);
   }
 
   public NameRequest take() {
@@ -60,7 +75,7 @@ public final class TurnQueue {
   /** The note is 0 if the request was queued with none. */
   public Noted takeNoted() {
     changed = true;
-    ByteReader in = new ByteReader(levels[nextLevel()].take());
+    ByteReader in = new ByteReader(level(nextLevel()).take());
     return new Noted(NameRequest.read(in), in.remaining() == 0 ? 0 : in.varint());
   }
 
@@ -68,7 +83,7 @@ public final class TurnQueue {
   public List<NameRequest> peek(long first, int limit) {
     List<NameRequest> requests = new ArrayList<>();
     long skipped = first;
-    for (PagedQueue level : levels) {
+    for (PagedQueue level : levels.values()) {
       for (long i = skipped; i < level.size() && requests.size() < limit; i++) {
         requests.add(NameRequest.read(new ByteReader(level.get(i))));
       }
@@ -79,7 +94,7 @@ public final class TurnQueue {
 
   public long size() {
     long size = 0;
-    for (PagedQueue level : levels) {
+    for (PagedQueue level : levels.values()) {
       size += level.size();
     }
     return size;
@@ -89,14 +104,15 @@ public final class TurnQueue {
   public void flush() {
     if (changed) {
       changed = false;
-      for (PagedQueue level : levels) {
+      for (PagedQueue level : levels.values()) {
         level.flush();
       }
+      levels.values().removeIf(PagedQueue::isEmpty);
     }
   }
 
   public void clear() {
-    for (PagedQueue level : levels) {
+    for (PagedQueue level : levels.values()) {
       level.clear();
     }
   }

@@ -20,7 +20,7 @@ class OutstandingTest {
     SplittableRandom random = new SplittableRandom(1);
     Store store = new MemoryStore();
     store.put(PartialTable.ORIGINS.key("earth").toBytes(), new byte[] {1});
-    Outstanding names = new Outstanding(store, "earth");
+    Outstanding names = new Outstanding(store, "earth", new RecentRequests());
     SequencedMap<Name, Origin.Wanted> model = new LinkedHashMap<>();
     for (int i = 0; i < 150_000; i++) {
       Name name = Name.of("n" + random.nextInt(20_000) + ".earth");
@@ -54,7 +54,7 @@ class OutstandingTest {
       }
       if (random.nextInt(10_000) == 0) {
         names.flush();
-        names = new Outstanding(store, "earth");
+        names = new Outstanding(store, "earth", new RecentRequests());
       }
     }
     assertThat(
