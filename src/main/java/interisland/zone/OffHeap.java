@@ -187,6 +187,7 @@ final class OffHeap {
     try {
       // The snapshots that were current a moment ago are by then replaced.
       Thread.sleep(Duration.ofMillis(50));
+      OldVersions.PROCESS.review();
       System.gc();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

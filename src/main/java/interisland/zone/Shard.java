@@ -527,6 +527,10 @@ final class Shard {
     }
   }
 
+  boolean isRetired() {
+    return retired;
+  }
+
   boolean isShared() {
     return layouts.get() > 1;
   }

@@ -106,7 +106,7 @@ final class Filing implements Story {
       return;
     }
     File file = zones.random.nextBoolean() ? files.getLast() : zones.pick(files);
-    Delta load = ZoneDifference.between(held, edited(file, held)).orElseThrow();
+    Delta load = ZoneDifference.between(held, edited(file, held), _ -> {}).orElseThrow();
     try {
       if (!forced) {
         new LastUpdates(island.state().store())

@@ -17,6 +17,9 @@ public enum Share {
   /** The records that zone transfers have read and not yet sent. */
   TRANSFERS(4, 2048),
 
+  /** The replaced blocks of zones that slow readers keep, off the heap. The oldest's are extra. */
+  OLD_VERSIONS(4, 2048),
+
   /** One request's body that is read whole. For a moment it is held twice. */
   BODY(4, 256),
 

@@ -590,7 +590,7 @@ final class Check {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(serial(theirs), Serials.of(soa));
     heap.release();
-    Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap);
+    Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap::hold);
     if (same && !doubted) {
       delta = delta.filter(difference -> !isSpelling(difference, soa, theirs));
     }

@@ -2,11 +2,14 @@ package interisland.node.admin;
 
 import interisland.dns.Delta;
 import interisland.dns.Rr;
+import interisland.origin.zones.HeapShare;
 import interisland.zone.journal.Author;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /**
  * One transaction as an operator sees it.
@@ -20,8 +23,8 @@ record ChangeJson(
     @Nullable String from,
     int deleted,
     int added,
-    List<String> delete,
-    List<String> add) {
+    @JsonSerialize(contentUsing = ToStringSerializer.class) List<Rr> delete,
+    @JsonSerialize(contentUsing = ToStringSerializer.class) List<Rr> add) {
   static final int MAX_RECORDS = 100;
 
   static ChangeJson of(Delta delta, @Nullable Author author) {
@@ -46,13 +49,15 @@ record ChangeJson(
         from,
         deleted + piece.deletes().size(),
         added + piece.adds().size(),
-        texts(delete, piece.deletes()),
-        texts(add, piece.adds()));
+        first(delete, piece.deletes()),
+        first(add, piece.adds()));
   }
 
-  private static List<String> texts(List<String> first, List<Rr> more) {
-    return Stream.concat(first.stream(), more.stream().map(Rr::toString))
-        .limit(MAX_RECORDS)
-        .toList();
+  long heapBytes() {
+    return Stream.concat(delete.stream(), add.stream()).mapToLong(HeapShare::bytesOf).sum();
+  }
+
+  private static List<Rr> first(List<Rr> some, List<Rr> more) {
+    return Stream.concat(some.stream(), more.stream()).limit(MAX_RECORDS).toList();
   }
 }

@@ -1,6 +1,5 @@
 package interisland.node.admin;
 
-import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** An operator's orders about single names: those held on demand, and overrides. */
 public final class NameRoutes implements RouteGroup {
   private record Row(Name name, Name zone, String verdict, String used, long weeks) {}
-
-  /** A longer list of records is streamed. */
-  private static final int MAX_HELD_RECORDS = 100;
 
   private final Island island;
   private final Orders orders;
@@ -129,24 +125,28 @@ public final class NameRoutes implements RouteGroup {
             .map(text -> RecordText.parse(Objects.requireNonNullElse(text, "")))
             .toList();
     Overrides.check(name, records);
-    Overrides.requireRoom(orders.read(() -> island.state().zones().snapshot()));
+    Overrides.requireRoom(OverrideList.charge(call, snapshot()));
     if (!records.isEmpty()) {
       var _ = Call.await(orders.read(() -> island.outside().fetchBeforeOverride(name)));
     }
     if (!orders.give(new PartialCommand.SetOverride(name, records)) && records.isEmpty()) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, name + " has no override");
     }
-    overrides(call);
+    listOverrides(call, new OverrideList(snapshot()));
   }
 
   private void overrides(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
-    Zones zones = orders.read(() -> island.state().zones().snapshot());
-    var body = Map.of("overrides", Overrides.all(zones).map(Rr::toString).iterator());
-    if (Overrides.all(zones).limit(MAX_HELD_RECORDS + 1).count() <= MAX_HELD_RECORDS) {
-      call.json(200, body);
-    } else {
-      Json.MAPPER.writeValue(call.stream("application/json"), body);
+    listOverrides(call, new OverrideList(OverrideList.charge(call, snapshot())));
+  }
+
+  private static void listOverrides(Call call, OverrideList list) throws IOException {
+    try (list) {
+      call.rows(Map.of("overrides", list.texts()));
     }
+  }
+
+  private Zones snapshot() {
+    return orders.read(() -> island.state().zones().snapshot());
   }
 }

@@ -4,7 +4,6 @@ import interisland.base.health.Refusal;
 import interisland.cluster.log.Member;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.dns.access.Right;
 import interisland.dtn.directory.DirectoryCommand;
@@ -22,10 +21,10 @@ import interisland.serve.http.Call;
 import interisland.serve.http.RouteGroup;
 import interisland.serve.http.Router;
 import interisland.zone.Zone;
-import interisland.zone.lookup.Overrides;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -61,9 +60,15 @@ public final class ResumeRoutes implements RouteGroup {
       List<Primary> primaries,
       List<Resolver> resolvers,
       List<Copier> secondaries,
-      List<String> overrides,
+      Iterator<String> overrides,
       List<ZonePattern> subscriptions,
-      List<String> parties) {}
+      List<String> parties) {
+    long rows() {
+      return Stream.of(suffixes, zones, hidden, exposed, primaries, secondaries, parties)
+          .mapToLong(List::size)
+          .sum();
+    }
+  }
 
   /** A zone that waits, and whether other islands would then get it. */
   record OwnZone(Name zone, boolean published, boolean local, boolean noUpdates) {}
@@ -74,6 +79,7 @@ public final class ResumeRoutes implements RouteGroup {
 
   record Primary(Name zone, String primary, boolean catalog) {}
 
+  private static final long ROW_BYTES = 128;
   private static final Duration LOOK = Duration.ofMillis(100);
 
   /** How long an order waits for a gateway that may be starting. The list is wanted sooner. */
@@ -104,7 +110,13 @@ public final class ResumeRoutes implements RouteGroup {
   private void show(Call call) throws IOException {
     call.grant().require(Right.ADMIN);
     var _ = awaitMembers(List.of(), LIST_PATIENCE);
-    call.json(200, orders.read(this::waiting));
+    try (OverrideList overrides =
+        new OverrideList(
+            OverrideList.charge(call, orders.read(() -> island.state().zones().snapshot())))) {
+      Waiting waiting = orders.read(() -> waiting(overrides.texts()));
+      call.hold(ROW_BYTES * waiting.rows());
+      call.rows(waiting);
+    }
   }
 
   private void resume(Call call) throws IOException {
@@ -196,7 +208,7 @@ public final class ResumeRoutes implements RouteGroup {
         .toList();
   }
 
-  private Waiting waiting() {
+  private Waiting waiting(Iterator<String> overrides) {
     OwnSuffixes suffixes = island.suffixes();
     LastUpdates lastUpdates = new LastUpdates(island.state().store());
     List<OwnZone> zones =
@@ -235,7 +247,7 @@ public final class ResumeRoutes implements RouteGroup {
         primaries,
         resolvers(),
         secondaries(),
-        Overrides.all(island.state().zones().snapshot()).map(Rr::toString).toList(),
+        overrides,
         island.feeds().status().patterns(),
         parties());
   }

@@ -7,12 +7,15 @@ import interisland.zone.file.Base;
 import interisland.zone.journal.Author;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
 record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
@@ -35,30 +38,31 @@ record ZoneHistory(Orders orders, Ledger ledger, Name apex) {
                 .findFirst());
   }
 
-  /** As {@link #walk}, but visits the edits, and those of a large transaction piece by piece. */
+  /** As {@link #steps}, but visits the edits, and those of a large transaction piece by piece. */
   void edits(long from, long to, Consumer<Delta> visitor) {
-    walk(
-        from,
-        to,
-        step -> {
-          for (int index = 0; index < step.pieces(); index++) {
-            visitor.accept(piece(step, index).delta());
-          }
-          visitor.accept(step.delta());
-        });
+    steps(from, to)
+        .forEach(
+            step -> {
+              for (int index = 0; index < step.pieces(); index++) {
+                visitor.accept(piece(step, index).delta());
+              }
+              visitor.accept(step.delta());
+            });
   }
 
-  /** Visits the transactions after one sequence, up to another, as far as they are kept. */
-  void walk(long from, long to, Consumer<Step> visitor) {
-    for (long next = from; next < to; ) {
-      long at = next;
-      List<Step> page = orders.read(() -> ledger.history(apex, at, PAGE_BYTES));
-      if (page.isEmpty()) {
-        return;
-      }
-      page.stream().limit(to - at).forEach(visitor);
-      next += page.size();
-    }
+  /** The transactions after one sequence, up to another, as far as they are kept. */
+  Stream<Step> steps(long from, long to) {
+    Deque<Step> page = new ArrayDeque<>();
+    return LongStream.range(from, to)
+        .mapToObj(
+            at -> {
+              if (page.isEmpty()) {
+                page.addAll(orders.read(() -> ledger.history(apex, at, PAGE_BYTES)));
+              }
+              return Optional.ofNullable(page.poll());
+            })
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow);
   }
 
   /** The known authors of the transactions after one sequence, up to another. */

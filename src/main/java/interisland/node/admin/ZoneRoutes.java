@@ -1,6 +1,5 @@
 package interisland.node.admin;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,10 +43,7 @@ import interisland.zone.file.ZoneText;
 import interisland.zone.journal.Author;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
-import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -59,6 +55,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -66,8 +63,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Adding, loading and removing zones, and their history. Slow work stays on the call's thread. */
 public final class ZoneRoutes implements RouteGroup {
-  /** One part of a large name, as objects. */
-  private static final long EXPORT_BYTES = 2 << 20;
+  /** A page of history, as it is stored and as objects. */
+  private static final long HISTORY_BYTES = 2 << 20;
 
   static final int MAX_HISTORY = 1000;
   private static final int DEFAULT_HISTORY = 10;
@@ -78,7 +75,7 @@ public final class ZoneRoutes implements RouteGroup {
   private record Added(
       Name zone, long serial, boolean raised, long names, boolean hidden, @Nullable String base) {}
 
-  private record History(Name zone, long serial, long kept, List<ChangeJson> changes) {}
+  private record History(Name zone, long serial, long kept, Iterator<ChangeJson> changes) {}
 
   private final Island island;
   private final Views views;
@@ -266,6 +263,7 @@ public final class ZoneRoutes implements RouteGroup {
     ZoneText received = ZoneUpload.read(call, apex, island.state().background());
     Zone file = received.zone();
     Base base = base(call, received);
+    AtomicLong difference = new AtomicLong();
     for (int attempt = 1; ; attempt++) {
       // The update that refused the last attempt may not be shown yet.
       View view = Call.await(views.readAtLeast(views.latest().position()));
@@ -281,7 +279,15 @@ public final class ZoneRoutes implements RouteGroup {
       if (!Admission.isSigned(held)) {
         Signatures.checkWhole(file);
       }
-      Optional<Delta> delta = ZoneDifference.between(held, file);
+      call.release(difference.getAndSet(0));
+      Optional<Delta> delta =
+          ZoneDifference.between(
+              held,
+              file,
+              bytes -> {
+                call.hold(bytes);
+                difference.addAndGet(bytes);
+              });
       if (delta.isPresent()
           && !force
           && !dryRun
@@ -412,23 +418,14 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private void export(Call call) throws IOException {
-    Zone zone = shownWhole(Orders.zoneToEdit(call));
-    boolean hidden = isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex()));
-    call.hold(EXPORT_BYTES);
-    Writer out = new BufferedWriter(new OutputStreamWriter(call.stream("text/dns"), US_ASCII));
-    if (hidden) {
-      out.write(ZoneText.HIDDEN_MARK + "\n");
+    try (ZoneExport export = exportOf(shownWhole(Orders.zoneToEdit(call)))) {
+      export.send(call);
     }
-    out.write(Base.MARK + Base.of(zone) + "\n");
-    out.write(zone.soa() + "\n");
-    for (Name owner : zone.names()) {
-      for (Iterator<List<Rr>> parts = zone.inParts(owner); parts.hasNext(); ) {
-        for (Rr record : parts.next()) {
-          out.write(record + "\n");
-        }
-      }
-    }
-    out.flush();
+  }
+
+  private ZoneExport exportOf(Zone zone) {
+    return ZoneExport.of(
+        zone, isOwn(zone) && orders.read(() -> island.feeds().isHidden(zone.apex())));
   }
 
   private Zone shownWhole(Name apex) {
@@ -478,8 +475,12 @@ public final class ZoneRoutes implements RouteGroup {
         .anyMatch(source -> source.catalog() && patterns.contains(new ZonePattern(source.apex())));
   }
 
-  /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */
   private void history(Call call) throws IOException {
+    call.rows(historyFor(call));
+  }
+
+  /** The history ends at a fenced view, so that it shows no serial sooner than a lookup could. */
+  private History historyFor(Call call) {
     Name apex = Orders.zoneToEdit(call);
     long limit = call.parameter("limit").isPresent() ? call.count("limit") : DEFAULT_HISTORY;
     if (limit > MAX_HISTORY) {
@@ -507,17 +508,27 @@ public final class ZoneRoutes implements RouteGroup {
                                 + apex
                                 + " is not in the history kept here"));
     long to = Math.min(head, from + limit);
-    List<ChangeJson> changes = new ArrayList<>();
+    call.hold(HISTORY_BYTES);
     Map<Long, Author> authors = history.authors(from, to);
-    history.walk(
-        from, to, step -> changes.add(change(history, step, authors.get(step.sequence()))));
-    call.json(
-        200,
-        new History(
-            apex,
-            Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa()))),
-            head - oldest,
-            changes));
+    long[] held = {0};
+    return new History(
+        apex,
+        Integer.toUnsignedLong(Serials.of(requireNonNull(zone.soa()))),
+        head - oldest,
+        history
+            .steps(from, to)
+            .map(
+                step -> {
+                  ChangeJson change = change(history, step, authors.get(step.sequence()));
+                  long more =
+                      Math.max(
+                          0,
+                          step.stored().length + change.heapBytes() - HISTORY_BYTES / 2 - held[0]);
+                  call.hold(more);
+                  held[0] += more;
+                  return change;
+                })
+            .iterator());
   }
 
   private static ChangeJson change(ZoneHistory history, Step step, @Nullable Author author) {

@@ -94,7 +94,7 @@ public final class ZoneUpload {
     if (format.equals("records")) {
       call.hold(2L * MAX_PART_BYTES);
       return new ZoneText(
-          readRecords(new DataInputStream(call.body()), new IncomingZone(apex, background)),
+          readRecords(new DataInputStream(call.body()), new IncomingZone(apex, background), call),
           false,
           null);
     }
@@ -107,12 +107,15 @@ public final class ZoneUpload {
     return text;
   }
 
-  private static Zone readRecords(DataInputStream in, IncomingZone builder) throws IOException {
+  private static Zone readRecords(DataInputStream in, IncomingZone builder, Call call)
+      throws IOException {
     try {
       for (int length = in.readInt(), count = 0; length != 0; length = in.readInt()) {
         if (length < 0 || length > MAX_PART_BYTES || ++count > MAX_PARTS) {
           throw new MalformedException("a part is too long, or one too many");
         }
+        // The table is off the heap, but several of them would fill the machine all the same.
+        call.hold(length);
         byte[] part = new byte[length];
         in.readFully(part);
         for (ByteReader records = new ByteReader(part); records.remaining() > 0; ) {

@@ -68,7 +68,7 @@ final class RelayReport implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/healthz", this::alive).get("/v1/status", this::status);
+    router.getAtOnce("/healthz", this::alive).get("/v1/status", this::status);
     router.get("/metrics", this::metrics);
   }
 

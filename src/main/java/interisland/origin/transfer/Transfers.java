@@ -12,14 +12,14 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.zones.HeapShare;
+import interisland.zone.Head;
+import interisland.zone.OldVersions;
 import interisland.zone.RecordBatch;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -38,6 +38,17 @@ public final class Transfers {
 
   /** How much history one task of the state loop reads. */
   private static final int PIECE_BYTES = 128 << 10;
+
+  /** All that a transfer keeps of its zone, so that {@link OldVersions} can let go of the table. */
+  private record Version(Name apex, Head head, Rr soa, OldVersions.Reading<RecordBatch> records) {
+    static Version of(Zone zone) {
+      return new Version(
+          zone.apex(),
+          zone.head(),
+          requireNonNull(zone.soa()),
+          OldVersions.PROCESS.read(zone, zone.recordsInAnyOrder().iterator()));
+    }
+  }
 
   private final Views views;
   private final Ledger ledger;
@@ -77,7 +88,7 @@ public final class Transfers {
     OptionalInt serial = clientSerial(request);
     return views
         .read()
-        .thenApply(view -> wholeZone(view, request.apex()))
+        .thenApply(view -> Version.of(wholeZone(view, request.apex())))
         .thenComposeAsync(
             zone ->
                 places
@@ -86,8 +97,8 @@ public final class Transfers {
                         _ ->
                             CompletableFuture.completedFuture(zone)
                                 .thenComposeAsync(_ -> serve(request, zone, serial), background)
-                                .whenCompleteAsync(
-                                    (_, failure) -> leave(zone, failure), stateLoop)),
+                                .whenCompleteAsync((_, failure) -> leave(zone, failure), stateLoop))
+                    .whenComplete((_, _) -> zone.records().close()),
             stateLoop)
         .handleAsync(
             (_, failure) ->
@@ -96,7 +107,7 @@ public final class Transfers {
         .thenCompose(sent -> sent);
   }
 
-  private void leave(Zone zone, @Nullable Throwable failure) {
+  private void leave(Version zone, @Nullable Throwable failure) {
     places.leave();
     if (failure != null
         && Failures.cause(failure) instanceof Refusal refusal
@@ -105,12 +116,12 @@ public final class Transfers {
     }
   }
 
-  private CompletableFuture<?> serve(KeyedRequest request, Zone zone, OptionalInt serial) {
+  private CompletableFuture<?> serve(KeyedRequest request, Version zone, OptionalInt serial) {
     if (serial.isEmpty()) {
       return send(request, zone, everything(zone));
     }
     int theirs = serial.getAsInt();
-    if (theirs == Serials.of(soa(zone)) || !request.replies().streams()) {
+    if (theirs == Serials.of(zone.soa()) || !request.replies().streams()) {
       return sendSoa(request, zone);
     }
     return CompletableFuture.supplyAsync(() -> sequenceOf(request, zone, theirs), stateLoop)
@@ -118,22 +129,23 @@ public final class Transfers {
   }
 
   private CompletableFuture<?> catchUp(
-      KeyedRequest request, Zone zone, int serial, OptionalLong from) {
+      KeyedRequest request, Version zone, int serial, OptionalLong from) {
     if (from.isPresent()) {
+      zone.records().close();
       return send(request, zone, new History(zone, from.getAsLong()));
     }
-    return Serials.isNewer(serial, Serials.of(soa(zone)))
+    return Serials.isNewer(serial, Serials.of(zone.soa()))
         ? sendSoa(request, zone)
         : send(request, zone, everything(zone));
   }
 
-  private CompletableFuture<?> send(KeyedRequest request, Zone zone, Transfer.Source source) {
-    return new Transfer(request, soa(zone), source, background, room).start();
+  private CompletableFuture<?> send(KeyedRequest request, Version zone, Transfer.Source source) {
+    return new Transfer(request, zone.soa(), source, background, room).start();
   }
 
-  private static CompletableFuture<?> sendSoa(KeyedRequest request, Zone zone) {
+  private static CompletableFuture<?> sendSoa(KeyedRequest request, Version zone) {
     TransferPacker packer = new TransferPacker(request);
-    packer.add(soa(zone));
+    packer.add(zone.soa());
     return request.send(packer.take());
   }
 
@@ -165,19 +177,12 @@ public final class Transfers {
     return zone;
   }
 
-  private static Rr soa(Zone zone) {
-    return Objects.requireNonNull(zone.soa());
-  }
-
-  private static Transfer.Source everything(Zone zone) {
-    Iterator<RecordBatch> pieces = zone.recordsInAnyOrder().iterator();
-    return () ->
-        CompletableFuture.completedFuture(
-            pieces.hasNext() ? Optional.of(Transfer.Piece.of(pieces.next())) : Optional.empty());
+  private static Transfer.Source everything(Version zone) {
+    return () -> CompletableFuture.completedFuture(zone.records().next().map(Transfer.Piece::of));
   }
 
   /** Where a serial lies in the history that leads to this version. On the state loop. */
-  private OptionalLong sequenceOf(KeyedRequest request, Zone zone, int serial) {
+  private OptionalLong sequenceOf(KeyedRequest request, Version zone, int serial) {
     if (!isInHistory(zone) || reused.test(zone.apex(), serial)) {
       return OptionalLong.empty();
     }
@@ -186,7 +191,7 @@ public final class Transfers {
         found.isPresent()
             && found.getAsLong() >= ledger.oldestSequence(zone.apex())
             && found.getAsLong() < zone.head().sequence();
-    return usable && clients.mayTrySteps(request, serial, Serials.of(soa(zone)))
+    return usable && clients.mayTrySteps(request, serial, Serials.of(zone.soa()))
         ? found
         : OptionalLong.empty();
   }
@@ -195,7 +200,7 @@ public final class Transfers {
    * False if the zone has since been removed or replaced, or its history dropped. On the state
    * loop.
    */
-  private boolean isInHistory(Zone zone) {
+  private boolean isInHistory(Version zone) {
     Zone now = views.latest().zones().get(zone.apex());
     long sequence = zone.head().sequence();
     return now != null
@@ -210,7 +215,7 @@ public final class Transfers {
    * made in the task that reads it, so that it is charged before the next is read.
    */
   private final class History implements Transfer.Source {
-    private final Zone zone;
+    private final Version zone;
     private long reached;
 
     /** The next step if it has pieces. They are read twice: for deletions, then for additions. */
@@ -218,7 +223,7 @@ public final class Transfers {
 
     private int piecesRead;
 
-    History(Zone zone, long from) {
+    History(Version zone, long from) {
       this.zone = zone;
       this.reached = from;
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Works out the one transaction that makes a zone equal to an edited file. Any thread may call. */
 public final class ZoneDifference {
@@ -20,16 +21,20 @@ public final class ZoneDifference {
   /**
    * Empty if nothing would change. The file's serial stands if it is newer than the zone's, and
    * otherwise the zone's rises by one.
+   *
+   * @param charge hears of the heap that each record takes, and may refuse it. No difference gets
+   *     more than a {@link HeapShare}
    */
-  public static Optional<Delta> between(Zone held, Zone file) {
-    return between(held, file, new HeapShare().lease());
-  }
-
-  public static Optional<Delta> between(Zone held, Zone file, HeapShare.Lease heap) {
+  public static Optional<Delta> between(Zone held, Zone file, LongConsumer charge) {
+    HeapShare.Lease heap = new HeapShare().lease();
     List<Rr> deletes = new ArrayList<>();
     List<Rr> adds = new ArrayList<>();
     // Each is counted before it is kept, since one name's records can fill a heap.
-    Consumer<Rr> count = heap::hold;
+    Consumer<Rr> count =
+        record -> {
+          heap.hold(record);
+          charge.accept(HeapShare.bytesOf(record));
+        };
     Consumer<Rr> delete = count.andThen(deletes::add);
     Consumer<Rr> add = count.andThen(adds::add);
     long shared = 0;

@@ -65,6 +65,21 @@ final class Budget {
       }
     }
 
+    /** Takes memory that must not be refused. Later calls are refused in its place. */
+    void insist(long bytes) {
+      synchronized (Budget.this) {
+        if (standing == Standing.KEYED) {
+          withToken += overdrawn == this ? 0 : bytes;
+          held += bytes;
+        }
+      }
+    }
+
+    /** The most that one reply may take, even that of the call which is not counted. */
+    long largestReply() {
+      return 2 * half;
+    }
+
     /**
      * Refuses memory that the call can do without, unless it is free, and leaves the address room
      * for its next call. That may come before this one has given its share back.

@@ -52,7 +52,7 @@ public final class Call implements AutoCloseable {
   private final Traffic traffic;
   private final Caller caller;
   private final RequestBody body;
-  private final Reply reply;
+  final Reply reply;
   private final Budget.Share share;
   private final Presence presence;
   private @Nullable QueryParameters parameters;
@@ -325,6 +325,11 @@ public final class Call implements AutoCloseable {
 
   public void json(int status, Object value) throws IOException {
     reply.json(status, value);
+  }
+
+  /** See {@link Reply#rows}. */
+  public void rows(Object value) throws IOException {
+    reply.rows(value);
   }
 
   /** Replies with a refusal's status and cause, and these further fields. */

@@ -20,7 +20,7 @@ public final class DnsQueryRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get(PATH, this::get, "dns").post(PATH, this::post);
+    router.getAtOnce(PATH, this::get, "dns").post(PATH, this::post);
   }
 
   private void get(Call call) throws IOException {

@@ -65,10 +65,10 @@ public final class LookupRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
-    router.get("/v1/tickets/*", this::ticket);
-    router.get("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
-    router.get("/v1/admin/inbox", this::everyInbox, "after", "epoch", "wait_s");
+    router.getAtOnce("/v1/lookup", this::lookup, "name", "type", "confirm");
+    router.getAtOnce("/v1/tickets/*", this::ticket);
+    router.getAtOnce("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
+    router.getAtOnce("/v1/admin/inbox", this::everyInbox, "after", "epoch", "wait_s");
   }
 
   private void lookup(Call call) throws IOException {

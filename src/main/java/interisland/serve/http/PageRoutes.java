@@ -14,7 +14,7 @@ public final class PageRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/", call -> serve(call, "index.html"));
+    router.getAtOnce("/", call -> serve(call, "index.html"));
     for (String file :
         List.of(
             "style.css",
@@ -24,7 +24,7 @@ public final class PageRoutes implements RouteGroup {
             "panels.js",
             "backlog.js",
             "lookup.js")) {
-      router.get("/dashboard/" + file, call -> serve(call, file));
+      router.getAtOnce("/dashboard/" + file, call -> serve(call, file));
     }
   }
 

@@ -32,8 +32,16 @@ public final class Router {
     groups.forEach(group -> group.addTo(this));
   }
 
-  /** Serves GET and HEAD. A path that ends in {@code /*} takes any {@link Call#lastSegment}. */
+  /** Serves GET and HEAD, as {@link Listings}. */
   public Router get(String path, Handler handler, String... parameters) {
+    return getAtOnce(path, new Listings(handler), parameters);
+  }
+
+  /**
+   * Serves GET and HEAD by a handler that makes little, or charges what it makes beforehand. A path
+   * that ends in {@code /*} takes any {@link Call#lastSegment}.
+   */
+  public Router getAtOnce(String path, Handler handler, String... parameters) {
     return add("GET", path, handler, parameters).add("HEAD", path, handler, parameters);
   }
 

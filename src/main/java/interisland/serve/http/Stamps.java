@@ -67,7 +67,7 @@ public final class Stamps implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get(PATH, this::issue);
+    router.getAtOnce(PATH, this::issue);
   }
 
   private void issue(Call call) throws IOException {

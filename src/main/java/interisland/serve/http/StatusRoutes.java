@@ -18,13 +18,16 @@ import interisland.zone.Zones;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ public final class StatusRoutes implements RouteGroup {
 
   /** Zones beyond this many have no series of their own; those nearest their bounds come first. */
   public static final int MAX_ZONE_SERIES = 1000;
+
+  /** What a zone takes beside its name, while the status is sorted. */
+  private static final int SORTED_BYTES = 64;
 
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
@@ -89,7 +95,7 @@ public final class StatusRoutes implements RouteGroup {
   @Override
   public void addTo(Router router) {
     router.get("/v1/status", this::status);
-    router.get("/healthz", this::health);
+    router.getAtOnce("/healthz", this::health);
     router.get("/metrics", this::metrics);
   }
 
@@ -116,7 +122,8 @@ public final class StatusRoutes implements RouteGroup {
     body.put("role", role());
     body.put("answering", view.isPresent());
     body.put("time", Instant.ofEpochMilli(replica.clock().now()).toString());
-    body.put("zones", view.map(this::zones).orElse(List.of()));
+    body.put(
+        "zones", view.map(shown -> rows(call, shown.zones())).orElse(Collections.emptyIterator()));
     body.put("tickets_open", open.orElseGet(tickets::open));
     body.put("requests_sent", partials.requestsSent());
     body.put("lookups", partials.usage().hits().counts());
@@ -165,29 +172,36 @@ public final class StatusRoutes implements RouteGroup {
           "cause",
           cause.name().toLowerCase(Locale.ROOT));
     }
-    view.ifPresent(shown -> addZones(metrics, zones(shown)));
+    view.ifPresent(shown -> addZones(metrics, shown.zones()));
     extras.metrics(metrics);
     metrics.replyTo(call);
   }
 
-  private static void addZones(Metrics metrics, List<ZoneStatus> zones) {
-    metrics.gauge("zones", "Zones known here.", zones.size());
-    metrics.gauge(
-        "zones_stale",
-        "Zones past their bounds.",
-        zones.stream().filter(ZoneStatus::stale).count());
-    zones.stream()
-        .filter(zone -> zone.serial != null)
-        .sorted(Comparator.comparingLong(zone -> zone.staleAfterS - requireNonNull(zone.ageS)))
-        .limit(MAX_ZONE_SERIES)
-        .forEach(
-            zone -> {
-              String[] label = {"zone", zone.zone};
-              metrics.gauge("zone_serial", "The serial shown.", requireNonNull(zone.serial), label);
-              metrics.gauge("zone_age_seconds", "The age.", requireNonNull(zone.ageS), label);
-              metrics.gauge("zone_stale_after_seconds", "The bound.", zone.staleAfterS, label);
-              metrics.gauge("zone_names", "Names held.", zone.names, label);
-            });
+  private void addZones(Metrics metrics, Zones zones) {
+    long now = replica.clock().now();
+    Queue<ZoneStatus> nearest =
+        new PriorityQueue<>(
+            Comparator.comparingLong((ZoneStatus row) -> requireNonNull(row.ageS) - row.staleAfterS)
+                .thenComparing(ZoneStatus::zone, Comparator.reverseOrder()));
+    Collection<Zone> all = zones.all();
+    long stale = 0;
+    for (Zone zone : all) {
+      ZoneStatus row = row(zones, zone, now);
+      stale += row.stale ? 1 : 0;
+      if (row.serial != null && nearest.add(row) && nearest.size() > MAX_ZONE_SERIES) {
+        nearest.remove();
+      }
+    }
+    metrics.gauge("zones", "Zones known here.", all.size());
+    metrics.gauge("zones_stale", "Zones past their bounds.", stale);
+    nearest.forEach(
+        zone -> {
+          String[] label = {"zone", zone.zone};
+          metrics.gauge("zone_serial", "The serial shown.", requireNonNull(zone.serial), label);
+          metrics.gauge("zone_age_seconds", "The age.", requireNonNull(zone.ageS), label);
+          metrics.gauge("zone_stale_after_seconds", "The bound.", zone.staleAfterS, label);
+          metrics.gauge("zone_names", "Names held.", zone.names, label);
+        });
   }
 
   private String role() {
@@ -207,24 +221,30 @@ public final class StatusRoutes implements RouteGroup {
     }
   }
 
-  private List<ZoneStatus> zones(View view) {
+  /** The rows in order, each made as it is written. */
+  private Iterator<ZoneStatus> rows(Call call, Zones zones) {
     long now = replica.clock().now();
-    Zones zones = view.zones();
-    List<ZoneStatus> rows = new ArrayList<>();
-    for (Zone zone : zones.all()) {
-      Rr soa = zone.info().withheld() ? null : zone.soa();
-      rows.add(
-          new ZoneStatus(
-              zone.apex().toString(),
-              soa == null ? null : Integer.toUnsignedLong(Serials.of(soa)),
-              soa != null && zones.isStale(zone, now),
-              soa == null ? null : zones.ageMs(zone, now) / 1000,
-              zone.info().staleAfterMs() / 1000,
-              zone.info().origin(),
-              zone.whole(),
-              zone.size()));
-    }
-    rows.sort(Comparator.comparing(ZoneStatus::zone));
-    return rows;
+    Collection<Zone> all = zones.all();
+    call.hold(all.stream().mapToLong(zone -> SORTED_BYTES + zone.apex().length()).sum());
+    return all.stream()
+        .map(zone -> Map.entry(zone.apex().toString(), zone))
+        .sorted(Map.Entry.comparingByKey())
+        .toList()
+        .stream()
+        .map(each -> row(zones, each.getValue(), now))
+        .iterator();
+  }
+
+  private static ZoneStatus row(Zones zones, Zone zone, long now) {
+    Rr soa = zone.info().withheld() ? null : zone.soa();
+    return new ZoneStatus(
+        zone.apex().toString(),
+        soa == null ? null : Integer.toUnsignedLong(Serials.of(soa)),
+        soa != null && zones.isStale(zone, now),
+        soa == null ? null : zones.ageMs(zone, now) / 1000,
+        zone.info().staleAfterMs() / 1000,
+        zone.info().origin(),
+        zone.whole(),
+        zone.size());
   }
 }

@@ -140,7 +140,10 @@ public final class Overrides {
 
   /** The records that override a name. */
   public static List<Rr> of(Zones zones, Name name) {
-    Zone zone = zone(zones);
+    return of(zone(zones), name);
+  }
+
+  private static List<Rr> of(@Nullable Zone zone, Name name) {
     Verdict held = zone == null ? null : zone.verdict(key(name));
     return held == null ? List.of() : held.records().stream().map(each -> at(name, each)).toList();
   }
@@ -151,7 +154,7 @@ public final class Overrides {
     Iterable<Name> keys = zone == null ? List.of() : zone.names();
     List<Name> names =
         StreamSupport.stream(keys.spliterator(), false).map(Overrides::name).sorted().toList();
-    return names.stream().flatMap(name -> of(zones, name).stream());
+    return names.stream().flatMap(name -> of(zone, name).stream());
   }
 
   /**

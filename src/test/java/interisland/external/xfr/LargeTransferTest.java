@@ -81,13 +81,13 @@ class LargeTransferTest {
 
     HeapShare share = new HeapShare(300);
     HeapShare.Lease first = share.lease();
-    assertThat(ZoneDifference.between(before, rig.earth(), first)).isPresent();
+    assertThat(ZoneDifference.between(before, rig.earth(), first::hold)).isPresent();
     HeapShare.Lease second = share.lease();
-    assertThatThrownBy(() -> ZoneDifference.between(rig.earth(), before, second))
+    assertThatThrownBy(() -> ZoneDifference.between(rig.earth(), before, second::hold))
         .hasMessageContaining("of heap");
     first.release();
     second.release();
-    assertThat(ZoneDifference.between(rig.earth(), before, second)).isPresent();
+    assertThat(ZoneDifference.between(rig.earth(), before, second::hold)).isPresent();
   }
 
   @Test

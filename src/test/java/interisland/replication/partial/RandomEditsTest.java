@@ -1,6 +1,5 @@
 package interisland.replication.partial;
 
-import interisland.replication.partial.ask.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Refusal;
@@ -9,6 +8,7 @@ import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.partial.ask.Holdings;
+import interisland.replication.partial.ask.Room;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
