@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * to its call as bytes. Any thread may use it.
  */
 final class Listings implements Router.Handler {
-  private static final int AT_ONCE = (int) Math.max(2, HeapBudget.PROCESS.heapBytes() >> 28);
+  static final int AT_ONCE = (int) Math.max(2, HeapBudget.PROCESS.heapBytes() >> 28);
 
   private final Router.Handler handler;
   private final Semaphore withToken = new Semaphore(AT_ONCE, true);
