@@ -48,7 +48,10 @@ public final class HeapWeight {
       case AtomicIntegerArray ints -> 4L * ints.length();
       case Object[] array -> 4L * reach(Stream.of(array), due);
       case Map<?, ?> map ->
-          ENTRY_BYTES + ENTRY_BYTES / 2 * reach(Stream.concat(map.keySet().stream(), map.values().stream()), due);
+          ENTRY_BYTES
+              + ENTRY_BYTES
+                  / 2
+                  * reach(Stream.concat(map.keySet().stream(), map.values().stream()), due);
       case Set<?> set -> ENTRY_BYTES + ENTRY_BYTES * reach(set.stream(), due);
       case Collection<?> list -> ENTRY_BYTES + 4 * reach(list.stream(), due);
       default -> object.getClass().isArray() ? 4L * Array.getLength(object) : fields(object, due);

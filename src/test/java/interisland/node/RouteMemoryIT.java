@@ -120,7 +120,8 @@ class RouteMemoryIT {
       token = lab.endpoints().token();
       IntStream.range(0, 150).forEach(_ -> order("POST /v1/updates", "", replacement()));
       IntStream.range(0, 60)
-          .forEach(n -> order("POST /v1/admin/overrides/set", "name=o" + n + ".example.", override(n)));
+          .forEach(
+              n -> order("POST /v1/admin/overrides/set", "name=o" + n + ".example.", override(n)));
 
       long idle = liveBytes(node.pid());
       for (String route : QUERIES.keySet().stream().sorted().toList()) {
@@ -129,7 +130,11 @@ class RouteMemoryIT {
         for (int call = 0; call < (body.length() > 500_000 ? 6 : CALLS); call++) {
           calls.add(send(route, QUERIES.get(route), body, call % 2 == 0 || isOrder(route)));
         }
-        assertThat(calls).as(route).map(RouteMemoryIT::status).contains(expected(route)).doesNotContain(500);
+        assertThat(calls)
+            .as(route)
+            .map(RouteMemoryIT::status)
+            .contains(expected(route))
+            .doesNotContain(500);
         // One call with a token may go past the quarter that all share.
         assertThat(liveBytes(node.pid()) - idle).as(route).isLessThan(HEAP_BYTES * 3 / 8);
         for (Socket call : calls) {
@@ -191,7 +196,8 @@ class RouteMemoryIT {
   private String replacement() {
     return "{\"zone\":\"earth.\",\"delete\":%s,\"add\":%s}\n"
         .formatted(
-            version == 0 ? "[]" : records("keys.earth.", version), records("keys.earth.", ++version));
+            version == 0 ? "[]" : records("keys.earth.", version),
+            records("keys.earth.", ++version));
   }
 
   private static String override(int number) {

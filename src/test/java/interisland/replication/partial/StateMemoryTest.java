@@ -51,11 +51,57 @@ class StateMemoryTest {
       case ORIGINS, SOURCES, BACKLOG -> Filler.ORIGINS;
       case OUTSTANDING -> Filler.AWAITED;
       case HELD -> Filler.HELD;
-      case AMENDED, STAGED, PARKED, AHEAD, WATCHES, MARKED, UNSENT_BY_TURN, TO_ASK_AGAIN, ENDED, DIGESTS, REPAIRS,
-          ASKED_BY_TURN, HELD_UP, LATE, ZONE_MARKS, EARLY_BY_ZONE, LATE_BY_ZONE, LAST_SEALS, OVERTAKEN, AWAITING_OPENING,
-          REPLY_TRAIL, WISHES, WISH_TRIES, WISHES_MET, CONFIRMING, PASSED_ON, ASKED_AGAIN, ALLOWANCES, PINS, DECLINED -> Filler.ON_DISK;
-      case SUBSCRIBERS, SERVED, UNMARKED, SWEEPS, LEAVING, WRITTEN, APPLIED, RESTORED, TRAIL_START, SHARED -> Filler.BY_FEDERATION;
-      case SENT_COUNT, NAME_COUNT, WISH_COUNT, HUB_VERSION, PIN_COUNT, ROOM, MEMBER_ROOMS, UNSEALED -> Filler.ONE_ROW;
+      case AMENDED,
+          STAGED,
+          PARKED,
+          AHEAD,
+          WATCHES,
+          MARKED,
+          UNSENT_BY_TURN,
+          TO_ASK_AGAIN,
+          ENDED,
+          DIGESTS,
+          REPAIRS,
+          ASKED_BY_TURN,
+          HELD_UP,
+          LATE,
+          ZONE_MARKS,
+          EARLY_BY_ZONE,
+          LATE_BY_ZONE,
+          LAST_SEALS,
+          OVERTAKEN,
+          AWAITING_OPENING,
+          REPLY_TRAIL,
+          WISHES,
+          WISH_TRIES,
+          WISHES_MET,
+          CONFIRMING,
+          PASSED_ON,
+          ASKED_AGAIN,
+          ALLOWANCES,
+          PINS,
+          DECLINED ->
+          Filler.ON_DISK;
+      case SUBSCRIBERS,
+          SERVED,
+          UNMARKED,
+          SWEEPS,
+          LEAVING,
+          WRITTEN,
+          APPLIED,
+          RESTORED,
+          TRAIL_START,
+          SHARED ->
+          Filler.BY_FEDERATION;
+      case SENT_COUNT,
+          NAME_COUNT,
+          WISH_COUNT,
+          HUB_VERSION,
+          PIN_COUNT,
+          ROOM,
+          MEMBER_ROOMS,
+          UNSEALED ->
+          Filler.ONE_ROW;
     };
   }
 
@@ -86,7 +132,8 @@ class StateMemoryTest {
                         .mapToObj(n -> new Claim(Name.of("s" + n), "s" + n, false))
                         .toList();
                 mars.zones.setClaims(sites);
-                sites.forEach(site -> mars.partials.want(site.suffix(), Type.A, false, Turn.MIDDLE));
+                sites.forEach(
+                    site -> mars.partials.want(site.suffix(), Type.A, false, Turn.MIDDLE));
               });
       case AWAITED, HELD -> IntStream.range(0, rows).forEach(n -> mars.ask("n" + n + ".earth"));
       case ON_DISK ->

@@ -44,7 +44,10 @@ class ListingsTest {
   void oneWithNoEndIsRefusedOnceItHasUsedItsShare() throws IOException {
     AtomicInteger made = new AtomicInteger();
     var reply =
-        get(1, call -> call.json(200, Stream.generate(() -> made.incrementAndGet() + ROW).iterator()))
+        get(
+                1,
+                call ->
+                    call.json(200, Stream.generate(() -> made.incrementAndGet() + ROW).iterator()))
             .getFirst();
     assertThat(reply.statusCode()).isEqualTo(429);
     assertThat(reply.body()).contains("memory");
