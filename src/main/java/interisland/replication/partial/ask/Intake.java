@@ -43,8 +43,8 @@ record Intake(StateContext replica, Room room, Holdings holdings, PartialListene
       run.save(section.end() == null);
     }
     ReplySection.End end = section.end();
-    if (end instanceof Seal seal && seal.digest() instanceof Long digest) {
-      end = seal.withDigest(digest - declinedDigest(origin, apex));
+    if (end instanceof Seal seal && seal.digest() != null) {
+      end = seal.withDigest(seal.digest() - declinedDigest(origin, apex));
     }
     return new ReplySection(apex, section.fresh(), items, end);
   }
