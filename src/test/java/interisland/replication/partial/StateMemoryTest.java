@@ -94,6 +94,7 @@ class StateMemoryTest {
           SHARED ->
           Filler.BY_FEDERATION;
       case SENT_COUNT,
+          KEEP_UNUSED,
           NAME_COUNT,
           WISH_COUNT,
           HUB_VERSION,
