@@ -1,5 +1,6 @@
 package interisland.ticket;
 
+import interisland.base.heap.HeapBudget;
 import interisland.base.time.Loop;
 import interisland.cluster.state.StateContext;
 import interisland.ticket.TicketIssuer.Pending;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * stays on the caller's thread. The ticket loop notes them, and any thread may do the rest.
  */
 final class Repeats {
-  static final int MAX_KEPT = 131_072;
+  /** Each takes some 300 bytes. */
+  static final int MAX_KEPT = (int) Math.min(131_072, HeapBudget.PROCESS.heapBytes() >> 12);
 
   /** In mission time. It is also how old a repeat's expected time may be. */
   static final long KEEP_MS = 30_000;

@@ -147,7 +147,7 @@ class StateMemoryTest {
       }
     }
     if (filler != Filler.ON_DISK) {
-      world.settle();
+      world.scheduler.runFor(40_000); // until repeats of the misses are forgotten
     }
     long live = uncounted(mars);
     mars.replica.restart(folder);
