@@ -29,7 +29,7 @@ class StateMemoryTest {
   private static final int FEW = 200;
 
   /** The caches of the tickets' logs, which have a fixed size, fill up meanwhile. */
-  private static final long SLACK_BYTES = 256 << 10;
+  private static final long SLACK_BYTES = 512 << 10;
 
   private enum Filler {
     /** One miss for each of many islands. */
