@@ -12,6 +12,7 @@ import interisland.ticket.Island;
 import interisland.ticket.TicketCommand;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -219,7 +220,7 @@ class RecoveryTest {
     Zone held = mars.zone("earth.");
     assertThat(held.names())
         .hasSize(MANY)
-        .allMatch(name -> held.verdict(name).equals(current.verdict(name)));
+        .allMatch(name -> held.verdict(name).equals(ProvedVerdicts.of(current, name)));
   }
 
   private void outliveHistory() {
