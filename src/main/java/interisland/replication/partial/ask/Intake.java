@@ -49,6 +49,14 @@ record Intake(StateContext replica, Room room, Holdings holdings, PartialListene
     return new ReplySection(apex, section.fresh(), items, end);
   }
 
+  /** Whether a verdict on the name was declined, and its origin has yet to drop it. */
+  static boolean isDeclined(StateContext replica, Origin origin, Name name) {
+    Zone zone = replica.zones().snapshot().enclosing(name);
+    return zone != null
+        && replica.store().get(key(origin, zone.apex()).toBytes()) != null
+        && replica.store().probe(key(origin, zone.apex()).raw(name.wire()).toBytes()) != null;
+  }
+
   /** Takes the verdicts of a late reply, one at a time. Each goes into its zone at once. */
   Run late(Origin origin, ReplySection section) {
     return new Run(origin, section.apex(), section.items());
