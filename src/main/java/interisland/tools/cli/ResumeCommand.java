@@ -20,6 +20,9 @@ import tools.jackson.databind.JsonNode;
         "After a restore, salvage or rebuilding: serve and publish the island's own zones again."
             + " With no arguments, only list what waits.")
 final class ResumeCommand extends Order {
+  /** A million records would not fit the memory of the smallest machine. */
+  private static final int MAX_OVERRIDES = 10_000;
+
   @Parameters(paramLabel = "SUFFIX", description = "The suffixes that are still this island's.")
   private List<String> suffixes = new ArrayList<>();
 
@@ -200,12 +203,18 @@ final class ResumeCommand extends Order {
   }
 
   private static String overrides(JsonNode records) {
+    String rest =
+        records.size() <= MAX_OVERRIDES
+            ? ""
+            : "\nand %d more records, which `interisland override list` shows"
+                .formatted(records.size() - MAX_OVERRIDES);
     return records.isEmpty()
         ? ""
         : records
             .valueStream()
+            .limit(MAX_OVERRIDES)
             .map(JsonNode::asString)
-            .collect(Collectors.joining("\n", "\n\nOVERRIDES\n", ""));
+            .collect(Collectors.joining("\n", "\n\nOVERRIDES\n", rest));
   }
 
   /** No row is left out, since the operator must check each. */
