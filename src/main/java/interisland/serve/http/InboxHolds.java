@@ -1,9 +1,16 @@
 package interisland.serve.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import interisland.base.codec.Sha256;
+import interisland.ticket.Requester;
 import interisland.zone.lookup.Expectation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an inbox stops before an answered ticket whose name is being fetched again. Its
@@ -13,23 +20,78 @@ import java.util.SequencedMap;
 final class InboxHolds {
   static final Duration LIMIT = Duration.ofMinutes(5);
 
-  private static final int MAX_TICKETS = 16_384;
+  /** Further inboxes are not held at all. Pushing timers out would start them again for ever. */
+  static final int MAX_INBOXES = 65_536;
 
-  /** When each ticket was first read without its name, the one read longest ago first. */
-  private final SequencedMap<String, Long> sinceNanos = new LinkedHashMap<>();
+  private static final Duration ABANDONED = Duration.ofDays(1);
 
-  /** The last two are the mission time and the real one. */
-  synchronized boolean holds(String ticket, Expectation expected, long now, long nanos) {
-    long since = sinceNanos.getOrDefault(ticket, nanos);
-    sinceNanos.putLast(ticket, since);
-    if (sinceNanos.size() > MAX_TICKETS) {
-      sinceNanos.pollFirstEntry();
+  /**
+   * One inbox's wait, for the entries up to {@code through}.
+   *
+   * @param released the entries up to this have had their wait
+   */
+  private record Timer(long sinceNanos, long released, long through) {}
+
+  /** By the hash of the inbox, the oldest first. */
+  private final SequencedMap<Long, Timer> timers = new LinkedHashMap<>();
+
+  /** The reading of one page, by one thread. */
+  final class Page {
+    private final long inbox;
+    private final @Nullable Timer timer;
+    private final boolean hasRoom;
+    private final long nanos;
+    private boolean anyMissing;
+    private boolean timerRuns;
+    private long lastUntimed;
+
+    private Page(long inbox, long nanos) {
+      this.inbox = inbox;
+      this.nanos = nanos;
+      timer = timers.get(inbox);
+      hasRoom = timer != null || timers.size() < MAX_INBOXES;
     }
-    return nanos - since < LIMIT.toNanos() && expected.at().orElse(now) - now < LIMIT.toMillis();
+
+    /** Whether the page ends before this entry, whose name is missing. */
+    boolean holds(long seq, Expectation expected, long now) {
+      anyMissing = true;
+      if (!hasRoom || seq <= released() || expected.at().orElse(now) - now >= LIMIT.toMillis()) {
+        return false;
+      }
+      if (timer != null && seq <= timer.through) {
+        timerRuns = true;
+      } else {
+        lastUntimed = seq;
+      }
+      return true;
+    }
+
+    void finish() {
+      synchronized (timers) {
+        if (!anyMissing) {
+          timers.remove(inbox);
+        } else if (!timerRuns && lastUntimed > 0) {
+          timers.putLast(inbox, new Timer(nanos, released(), lastUntimed));
+        }
+      }
+    }
+
+    private long released() {
+      return timer == null
+          ? 0
+          : nanos - timer.sinceNanos < LIMIT.toNanos() ? timer.released : timer.through;
+    }
   }
 
-  /** The ticket's name is held again. */
-  synchronized void end(String ticket) {
-    sinceNanos.remove(ticket);
+  Page read(Requester requester, long nanos) {
+    String name = Objects.toString(requester.secret(), requester.address().getHostAddress());
+    long inbox = ByteBuffer.wrap(Sha256.of(name.getBytes(UTF_8))).getLong();
+    synchronized (timers) {
+      if (timers.size() >= MAX_INBOXES
+          && nanos - timers.firstEntry().getValue().sinceNanos > ABANDONED.toNanos()) {
+        timers.pollFirstEntry();
+      }
+      return new Page(inbox, nanos);
+    }
   }
 }

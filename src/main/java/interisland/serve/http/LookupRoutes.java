@@ -193,15 +193,14 @@ public final class LookupRoutes implements RouteGroup {
     }
     long bytes = Json.MAPPER.writeValueAsBytes(body).length;
     TicketReader.Slip held = null;
+    InboxHolds.Page waits = holds.read(requester(call), replica.loop().nanos());
     // The loop goes on past a held entry, so that all the names which the page lacks are asked for.
     for (TicketReader.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
       long charged = call.held();
       try {
         Expectation missing = describe(call, answer, slip, collected.zones());
-        if (missing == null) {
-          holds.end(slip.id());
-        } else if (holds.holds(slip.id(), missing, replica.clock().now(), replica.loop().nanos())) {
+        if (missing != null && waits.holds(slip.seq(), missing, replica.clock().now())) {
           held = held == null ? slip : held;
         }
         bytes += Json.MAPPER.writeValueAsBytes(answer).length + 1;
@@ -224,6 +223,7 @@ public final class LookupRoutes implements RouteGroup {
         call.release(call.held() - charged); // for an entry that is left out
       }
     }
+    waits.finish();
     return new Page(body, answers.isEmpty() ? held : null);
   }
 
