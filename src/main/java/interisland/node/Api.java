@@ -49,7 +49,8 @@ final class Api {
       GatewayConfig config,
       ServerSocketChannel socket,
       Optional<SSLContext> tls,
-      HealthWatch health)
+      HealthWatch health,
+      Runnable checkClock)
       throws IOException, InterruptedException {
     for (int waits = 0;
         waits < (gateway.fence().mayPass() ? RETURN_WAITS : WAITS) && !gateway.fence().mayAnswer();
@@ -61,7 +62,7 @@ final class Api {
         socket,
         tls,
         config.access(),
-        groups(gateway, config.access(), health, config.hidden(), config.peer()));
+        groups(gateway, config.access(), health, config.hidden(), config.peer(), checkClock));
   }
 
   static List<RouteGroup> groups(
@@ -69,7 +70,8 @@ final class Api {
       Access access,
       HealthWatch health,
       List<ZonePattern> hidden,
-      InetSocketAddress peer) {
+      InetSocketAddress peer,
+      Runnable checkClock) {
     Stamps stamps = new Stamps(gateway.island().state(), gateway.island().updates().lastChanges());
     return List.of(
         stamps,
@@ -79,7 +81,7 @@ final class Api {
             gateway.fence(),
             stamps,
             gateway.identity().self().name(),
-            routes(gateway, access, health, hidden, peer)));
+            routes(gateway, access, health, hidden, peer, checkClock)));
   }
 
   private static List<RouteGroup> routes(
@@ -87,7 +89,8 @@ final class Api {
       Access access,
       HealthWatch health,
       List<ZonePattern> hidden,
-      InetSocketAddress peer) {
+      InetSocketAddress peer,
+      Runnable checkClock) {
     Island island = gateway.island();
     return List.of(
         new LookupRoutes(
@@ -99,7 +102,7 @@ final class Api {
         new DirectoryRoutes(island, gateway.fence()),
         new FeedRoutes(island, gateway.fence()),
         new LinkRoutes(island, gateway.fence()),
-        new ResumeRoutes(island, gateway.fence(), hidden),
+        new ResumeRoutes(island, gateway.fence(), hidden, checkClock),
         new ZoneRoutes(island, gateway.fence()),
         new UpstreamRoutes(island, gateway.fence(), access, gateway.refresher()),
         new NameRoutes(island, gateway.fence()),

@@ -37,7 +37,8 @@ public final class TlsPorts implements AutoCloseable {
       GatewayConfig config,
       FencePort fencePort,
       Sockets sockets,
-      HealthWatch health)
+      HealthWatch health,
+      Runnable checkClock)
       throws IOException, InterruptedException {
     Optional<SSLContext> tls = read(config);
     hasCertificate = tls.isPresent();
@@ -47,7 +48,7 @@ public final class TlsPorts implements AutoCloseable {
             ? null
             : new DnsTlsServer(
                 dnsSocket, config.workers(), gateway.answerer(), fencePort, tls.orElseThrow());
-    http = Api.serve(gateway, config, sockets.http(), tls, health);
+    http = Api.serve(gateway, config, sockets.http(), tls, health, checkClock);
   }
 
   /** Reads the certificate and key that a config names and tries them, or throws a refusal. */

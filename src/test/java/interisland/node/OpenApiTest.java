@@ -27,7 +27,8 @@ class OpenApiTest {
                 new Access(List.of(), List.of(), List.of()),
                 new HealthWatch(gateway),
                 List.of(),
-                new InetSocketAddress(7053)));
+                new InetSocketAddress(7053),
+                () -> {}));
 
     List<String> served =
         router.routes().stream()

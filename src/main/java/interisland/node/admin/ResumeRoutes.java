@@ -90,11 +90,15 @@ public final class ResumeRoutes implements RouteGroup {
   private final Island island;
   private final Orders orders;
   private final List<ZonePattern> configured;
+  private final Runnable checkClock;
 
   /**
    * @param configured the patterns that this gateway's config hid when it started
+   * @param checkClock refuses the first order if the clock is in doubt
    */
-  public ResumeRoutes(Island island, Views views, List<ZonePattern> configured) {
+  public ResumeRoutes(
+      Island island, Views views, List<ZonePattern> configured, Runnable checkClock) {
+    this.checkClock = checkClock;
     this.configured = configured;
     this.island = island;
     orders = new Orders(island.state(), views);
@@ -134,6 +138,7 @@ public final class ResumeRoutes implements RouteGroup {
       var _ = orders.give(new FeedCommand.Hide(lost));
     }
     if (orders.read(island.suffixes()::awaitsFirstOrder)) {
+      checkClock.run();
       var _ = orders.give(new CeilingCommand.PassAgain());
     }
     Resume order = new Resume(suffixes, names(call, "except"), call.flag("no_wait"));

@@ -232,6 +232,9 @@ public final class StoppedNode implements AutoCloseable {
     RecollectionFile.leaveTo(later, config.data(), replaced.leftTo(later));
     Restoration.Outcome outcome =
         restoration.found(disk, checkpoint, Curves.REAL, replaced.serials());
+    if (choices.leap() == null) {
+      new RestoreClock(config.data()).noteRestore();
+    }
     Founding.assign(disk, self(), choices.given());
     NewSiteMark.useUp(config);
     SettingsFile.restored(config);
