@@ -301,7 +301,7 @@ public final class TcpConvergenceLayer implements ConvergenceLayer, AutoCloseabl
   }
 
   private Stream<Session> sessionsOf(String party) {
-    return Stream.ofNullable(peers.get(party))
+    return Optional.ofNullable(peers.get(party)).stream()
         .flatMap(peer -> peer.sessions.stream())
         .filter(session -> leadsTo(party, session));
   }
