@@ -64,7 +64,7 @@ Each asker still sends the origin one inquiry. Leaving those out saved a third o
 - `expected_at` assumes the whole trip, as the outpost does not know what its hub holds. So `wait_for_reply_s` holds no query for a hub's answer.
 - A zone of which a new hub lacks a held name takes no new names until the origin is reached.
 - A related name that the origin never sends leaves a row of some 60 bytes at the hub, until that name comes.
-- Before its first seal, a hub can compare only the histories that it has. An origin that resumed from a snapshot of its memory can therefore fork unseen across a change of source.
+- Before its first seal, a hub can compare only the histories that it has. An origin that resumed from a snapshot of its memory could therefore fork unseen across a change of source, [until 0.8](bugs/fork_across_change_of_source.md).
 
 ## A short bound was aged by another zone
 

@@ -60,3 +60,5 @@ The zone may have taken no step since its copy, the step may be over 64 KiB, or 
 An AXFR at every check was built, in the commit "Compare a followed zone whole at every check", and reverted. It finds both cases. But every change then waits for the whole zone to be read and compared, and an idle zone is read at each REFRESH: 144 times a day at ten minutes, against once. 23 tests of following failed, nearly all for that. `ChangedSourceTest.soIsOneWhoseLastStepIsTheSameInBothLives` is the expected failure.
 
 An independent check, by reading, found that only the leader remembers that a comparison is owed. If it changes between a NOTIFY and the timed check, the comparison waits for a later check or the periodic one. The debt now goes into the log with the next report, within a second, and the next whole copy ends it.
+
+`SilentRestoreTest` is the expected failure for a primary that stops at our serial and sends no NOTIFY (W3).

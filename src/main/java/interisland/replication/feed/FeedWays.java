@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Party;
@@ -16,8 +17,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the {@link Ways} from the feeds' state, and changes none of it. The state loop owns it. */
+/** Reads the {@link Ways} from the feeds' state. The state loop owns it. */
 record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
+  /** Joining a hub is ordinary work, and keeping more names in one command would hold it up. */
+  private static final int MAX_KEPT_NAMES = 50_000;
+
   /** A detour concerns only the feed, so the planned hub still counts during one. */
   @Override
   public String upstream(String origin) {
@@ -109,6 +113,19 @@ record FeedWays(Context context, Supplier<Registry> registry) implements Ways {
         ? shown
         : new Lineage(
             feed.epoch(), feed.timeline.additionOf(listing.id()).run(), feed.lastChange(listing));
+  }
+
+  @Override
+  public void keepUntilCompared(Zone replica) {
+    Feed feed = registry.get().take(replica.info().origin());
+    Listing listing = feed == null ? null : feed.catalog.get(replica.apex());
+    if (feed != null
+        && listing != null
+        && listing.shape().whole()
+        && replica.head().epoch() == feed.epoch()
+        && replica.head().chain().length > 0) {
+      FetchedHeads.awaitComparison(context, feed, listing, replica.size() <= MAX_KEPT_NAMES);
+    }
   }
 
   private @Nullable Feed feed(String origin) {

@@ -62,6 +62,12 @@ public interface Ways {
     return List.of();
   }
 
+  /**
+   * Keeps the names of a partial replica that a hub is about to move on, until the origin has said
+   * that they are of its history. Only in a command.
+   */
+  default void keepUntilCompared(Zone replica) {}
+
   /** The lineage of a replica as it is shown. */
   default Lineage lineage(Zone replica) {
     return Lineage.start(replica.head().epoch());

@@ -226,17 +226,25 @@ public record FetchedHeads(Context context, Replicas replicas) {
    * So those that it replaces are kept until the origin has compared them.
    */
   void setAside(Feed feed, Listing listing, Head copy) {
-    Control.Position held = replaced(feed, listing, copy);
-    if (held != null) {
-      // This copy may be dropped unasked, so it must not stand for one that an adoption keeps.
-      String purpose = "compare " + feed.epoch() + " " + held.id() + " " + held.check();
-      String discard =
-          new Discards(context.replica())
-              .keep(Objects.requireNonNull(context.zone(listing.apex())), purpose);
-      feed.replacedNames.add(
-          new ReplacedNames.Version(
-              listing.apex(), feed.epoch(), held.id(), held.sequence(), held.check(), discard));
+    if (replaced(feed, listing, copy) != null) {
+      awaitComparison(context, feed, listing, true);
     }
+  }
+
+  /**
+   * Has the origin compare a partial replica's head.
+   *
+   * @param keepsNames whether its names stay among the discards until then
+   */
+  public static void awaitComparison(Context context, Feed feed, Listing listing, boolean keepsNames) {
+    Zone zone = Objects.requireNonNull(context.zone(listing.apex()));
+    Control.Position held = position(listing.id(), zone.head());
+    // This copy may be dropped unasked, so it must not stand for one that an adoption keeps.
+    String purpose = "compare " + feed.epoch() + " " + held.id() + " " + held.check();
+    String discard = keepsNames ? new Discards(context.replica()).keep(zone, purpose) : "";
+    feed.replacedNames.add(
+        new ReplacedNames.Version(
+            listing.apex(), feed.epoch(), held.id(), held.sequence(), held.check(), discard));
   }
 
   /** At the end of a log entry, asks the origin about the names that wait or are set aside. */
