@@ -1,6 +1,5 @@
 package interisland.replication.feed;
 
-import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
 import interisland.federation.Party;
@@ -9,6 +8,7 @@ import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Ways;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.subscribe.Bypass;
+import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Lineage;
 import interisland.replication.feed.wire.Listing;

@@ -63,7 +63,9 @@ class ForkAcrossSourcesTest {
 
   private void ask(String source) {
     partials.sources().trust(source.equals("hub") ? Set.of(source) : Set.of());
-    assertThat(sea.scheduler.runUntil(() -> source.equals(partials.sourceOfEach().get("earth")), 70_000))
+    assertThat(
+            sea.scheduler.runUntil(
+                () -> source.equals(partials.sourceOfEach().get("earth")), 70_000))
         .isTrue();
     sea.run(70_000);
   }

@@ -236,7 +236,8 @@ public record FetchedHeads(Context context, Replicas replicas) {
    *
    * @param keepsNames whether its names stay among the discards until then
    */
-  public static void awaitComparison(Context context, Feed feed, Listing listing, boolean keepsNames) {
+  public static void awaitComparison(
+      Context context, Feed feed, Listing listing, boolean keepsNames) {
     Zone zone = Objects.requireNonNull(context.zone(listing.apex()));
     Control.Position held = position(listing.id(), zone.head());
     // This copy may be dropped unasked, so it must not stand for one that an adoption keeps.
