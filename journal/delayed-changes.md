@@ -117,4 +117,6 @@ Nine scripts then showed that each kind of client had its own rule, and each rul
 
 **Cost.** A client whose clock is N s slow gets SERVFAIL for a name that another changed in the last N s, and for N s after an order that names its zone. So does one that is late by over 250,000 names of bulk updates. Two clients without stamps that change one name during a stall of over 2 s no longer both succeed.
 
+The two cases that leases left have their own entries: [a client that dies](bugs/killed-client.md), and [a fast clock](bugs/fast-clock-datagram.md).
+
 **What no rule can tell apart.** A call without a stamp that is held up whole, with its handshake or on a reused connection, has the bytes and the timing of a new one.

@@ -113,7 +113,7 @@ public final class RecordedOrders implements RouteGroup {
         island.state().propose(new OrderCommand.Begun(given, changes.lease(delays.sender()), zone));
     String outcome = "unknown: the call broke off";
     try {
-      call.checkThroughBody(() -> delays.requireNotOvertaken(zone));
+      call.checkThroughBody(() -> delays.requireNotOvertaken(zone, List.of(), delays.now()));
       Orders.serve(call, new Orders.Giver(delays.sender(), changes, zone), route.handler());
       outcome = call.refusal().map(refusal -> outcome(call, refusal)).orElse("done");
     } catch (Refusal refusal) {

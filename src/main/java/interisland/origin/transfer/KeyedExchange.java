@@ -53,9 +53,6 @@ public final class KeyedExchange implements SignedRequests {
 
   private static final long OVERHEAD_BYTES = 2048;
 
-  /** A clock that is further ahead than this is taken to be wrong. */
-  private static final long FAST_MS = 1000;
-
   /** Applies an RFC 2136 message, as {@link Updater#update} does. */
   public interface Updates {
     CompletableFuture<Integer> update(
@@ -72,6 +69,7 @@ public final class KeyedExchange implements SignedRequests {
   private final Clock clock;
   private final BooleanSupplier wasPaused;
   private final RandomGenerator random;
+  private final ClockLeads leads = new ClockLeads();
   private final AtomicLong busyBytes = new AtomicLong();
 
   /** A random number for each connection that has brought an update. The loop owns it. */
@@ -255,10 +253,11 @@ public final class KeyedExchange implements SignedRequests {
         .thenCompose(sent -> sent);
   }
 
-  /** A time of signing that has yet to come tells nothing, so the connection has to. */
+  /** A fast clock may be further ahead than is known, so its connection is asked too. */
   private long ageMs(TSIGRecord signature, Replies replies) {
     long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
-    return lagMs < -FAST_MS ? replies.silenceMs() : Math.max(0, lagMs);
+    long leadMs = leads.leadMs(replies.client(), lagMs, loop.nanos());
+    return Math.max(lagMs + leadMs, lagMs < -ClockLeads.LEAST_MS ? replies.silenceMs() : 0);
   }
 
   private static void requireStillAllowed(KeyedRequest request, Grant judgedBy) {

@@ -43,6 +43,8 @@ public final class LastChanges {
   /** A large update has up to this many of its zones noted. */
   private static final int FEW_ZONES = 16;
 
+  private static final int FEW_NAMES = 1000;
+
   /** The last change of something, its sender, and the last change by any other. */
   private record Last(long sender, Mark own, Mark others) {
     static final Last NONE = new Last(0, Mark.NONE, Mark.NONE);
@@ -153,9 +155,22 @@ public final class LastChanges {
    * and {@link SigningOrder} keeps them in turn.
    */
   void requireInTime(Lease lease, Collection<Name> zones, Collection<Name> names) {
-    if (lease.stamped() ? isOvertaken(lease, zones) : hasChanged(judged(lease), zones, names)) {
+    if (lease.stamped()
+        ? isOvertaken(lease, zones)
+            || (hasEnded(lease) && hasChanged(lease.withoutGrace(), zones, names))
+        : hasChanged(judged(lease), zones, names)) {
       throw overtaken();
     }
+  }
+
+  /**
+   * Whether another has changed what a stamped call changes, at any time since its stamp. An order
+   * has no names, and is judged by its zones. So is an update of too many to look up.
+   */
+  public boolean mayUndo(Lease lease, Collection<Name> zones, Collection<Name> names) {
+    Lease strict = lease.withoutGrace();
+    return isOvertaken(strict, zones)
+        && (names.isEmpty() || names.size() > FEW_NAMES || hasChanged(strict, zones, names));
   }
 
   private boolean hasChanged(Lease lease, Collection<Name> zones, Collection<Name> names) {

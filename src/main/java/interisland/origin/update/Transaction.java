@@ -60,7 +60,7 @@ public record Transaction(
   }
 
   /** The names that it edits. One may come several times. */
-  List<Name> names() {
+  public List<Name> names() {
     List<Name> names = new ArrayList<>();
     for (List<Rr> records : List.of(deletes, adds)) {
       for (Rr record : records) {

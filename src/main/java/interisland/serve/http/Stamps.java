@@ -1,5 +1,7 @@
 package interisland.serve.http;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
@@ -8,11 +10,14 @@ import interisland.origin.update.Lease;
 import interisland.origin.update.Sender;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a change that was held up from undoing a later one. Its client asks for a stamp, sends that
  * with the change, and goes on trading it for a newer one while it waits. A stamp that comes back
- * shows that its client still waited when it was issued. Once the last is old, the change is made
- * only if nothing that it could undo was done since. A call without a stamp is dated by its {@link
+ * shows that its client still waited when it was issued. A change that could undo another, made
+ * since its last stamp, waits for a newer one. A call without a stamp is dated by its {@link
  * Stalls}.
  */
 public final class Stamps implements RouteGroup {
@@ -43,8 +48,8 @@ public final class Stamps implements RouteGroup {
   private static final long LEAST_PATIENCE_MS = 2000;
   private static final long MOST_EXTRA_MS = 10_000;
 
-  /** In a tunnel, a renewal may wait behind the call's own body. */
-  private static final long RENEWAL_WAIT_NANOS = 10_000_000_000L;
+  /** For two renewals on a slow path. In a tunnel, they may wait behind the call's own body. */
+  private static final long RENEWAL_WAIT_NANOS = 20_000_000_000L;
 
   private static final long LOOK_NANOS = 10_000_000;
 
@@ -146,28 +151,55 @@ public final class Stamps implements RouteGroup {
     }
 
     /**
-     * Refuses the call if its client may have given up, and another has given an order or updated
-     * one of these zones meanwhile.
+     * Refuses the call if it could undo another's change, unless its client shows that it still
+     * waits. A stamp that holds does not show that, as a client that dies cannot wait it out.
+     *
+     * @param names none for an order
+     * @param read the {@link #now} at which the change had been read
      */
-    public void requireNotOvertaken(Collection<Name> zones) {
-      if (stamp != null && stamp.epoch != replica.epoch()) {
-        throw LastChanges.overtaken();
-      }
-      if (!Call.await(isOvertaken(zones))) {
+    public void requireNotOvertaken(
+        Collection<Name> zones, Collection<Name> names, Sender.Heard read) {
+      if (stamp == null) {
+        var _ = Call.await(notOvertaken(zones));
         return;
       }
-      if (stamp != null && stamp.timed) {
-        for (long began = System.nanoTime();
-            !stillWaits() && System.nanoTime() - began < RENEWAL_WAIT_NANOS; ) {
-          LockSupport.parkNanos(LOOK_NANOS);
-        }
-      }
-      if (!stillWaits()) {
+      if (stamp.epoch != replica.epoch()) {
         throw LastChanges.overtaken();
+      }
+      Lease lease = changes.lease(sender);
+      Collection<Name> judged = stillWaits() ? names : List.of();
+      CompletableFuture<Boolean> doubt = ask(() -> changes.mayUndo(lease, zones, judged));
+      Thread caller = Thread.currentThread();
+      var _ = doubt.whenComplete((_, _) -> LockSupport.unpark(caller));
+      long began = System.nanoTime();
+      while (!isHeardAfter(read) || !stillWaits()) {
+        // An order may be the one that mends the log, so a renewal will do if the log fails.
+        if (doubt.state() == Future.State.SUCCESS && !doubt.resultNow()) {
+          return;
+        }
+        if (System.nanoTime() - began > RENEWAL_WAIT_NANOS || (!stamp.timed && !stillWaits())) {
+          if (Call.await(doubt)) {
+            throw LastChanges.overtaken();
+          }
+          return;
+        }
+        LockSupport.parkNanos(LOOK_NANOS);
       }
     }
 
-    /** The same test, for any thread. It awaits no renewal. */
+    public Sender.Heard now() {
+      return Sender.Heard.ago(replica.peekPosition(), replica.clock(), 0, 0);
+    }
+
+    /** Whether a stamp that was issued after this moment has come back. */
+    private boolean isHeardAfter(Sender.Heard moment) {
+      Sender.Heard last = heard();
+      return !last.equals(requireNonNull(stamp).heard)
+          && last.position() >= moment.position()
+          && last.elapsed() > moment.elapsed();
+    }
+
+    /** Fails if the lease has ended and an order is overtaken. Any thread may call. */
     CompletableFuture<?> notOvertaken(Collection<Name> zones) {
       return isOvertaken(zones)
           .thenAccept(
@@ -187,10 +219,11 @@ public final class Stamps implements RouteGroup {
         return CompletableFuture.completedFuture(false);
       }
       Lease lease = changes.lease(sender);
-      return replica
-          .log()
-          .barrier()
-          .thenApplyAsync(_ -> changes.isOvertaken(lease, zones), replica.loop());
+      return ask(() -> changes.isOvertaken(lease, zones));
+    }
+
+    private CompletableFuture<Boolean> ask(BooleanSupplier question) {
+      return replica.log().barrier().thenApplyAsync(_ -> question.getAsBoolean(), replica.loop());
     }
 
     @Override

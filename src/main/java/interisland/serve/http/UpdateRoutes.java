@@ -7,6 +7,7 @@ import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Editor;
+import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import java.io.IOException;
@@ -153,6 +154,7 @@ public final class UpdateRoutes implements RouteGroup {
     }
 
     private void handOver() {
+      Sender.Heard read = delays.now();
       awaitSaved();
       if (!batch.isEmpty()) {
         // Lines may have waited here since before their token was revoked, or their client left.
@@ -161,7 +163,10 @@ public final class UpdateRoutes implements RouteGroup {
         Editor editor = Editor.of(call.grant(), call.client());
         call.requireClient();
         if (delays.hasStamp()) {
-          delays.requireNotOvertaken(batch.stream().map(Transaction::zone).distinct().toList());
+          delays.requireNotOvertaken(
+              batch.stream().map(Transaction::zone).distinct().toList(),
+              batch.stream().flatMap(each -> each.names().stream()).toList(),
+              read);
         }
         saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
         savingLines = batchLines;

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * cannot be undone by the call. See {@link Stamps}.
  */
 final class Renewals implements AutoCloseable {
-  private static final long PAUSE_MS = 400;
+  /** A change in a busy place waits for two renewals. */
+  private static final long PAUSE_MS = 100;
 
   /**
    * @param header what shows it to a gateway

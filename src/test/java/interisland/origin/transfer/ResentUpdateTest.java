@@ -349,6 +349,20 @@ class ResentUpdateTest {
     assertThat(send(delayed, udp())).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 200})
+  void aFastClockThatHasShownItsLeadIsDatedByThat(int leadS) throws IOException {
+    assertThat(send(moveAt(leadS, 2), udp())).isZero();
+    pass(600);
+    byte[] delayed = moveAt(leadS, 1);
+    pass(3);
+    deleteByHttp(CLIENT);
+    pass(3);
+
+    assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    assertThat(send(moveAt(leadS, 3), udp())).isZero();
+  }
+
   @Test
   @KnownBug("fast-clock-datagram")
   void thoughItsClockIsFast() throws IOException {

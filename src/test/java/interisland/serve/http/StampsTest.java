@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dns.access.Access;
 import interisland.tools.client.ApiClient;
@@ -111,11 +110,15 @@ class StampsTest {
   }
 
   @Test
-  @KnownBug("killed-client")
   void norOneThatArrivesWhileItsStampHolds() throws IOException {
-    assertThat(send(stamp(), () -> update(DELETE), "", () -> {}, ADD))
-        .as("killed-client")
-        .contains(Stamps.OVERTAKEN);
+    assertThat(send(stamp(), () -> update(DELETE), "", () -> {}, ADD)).contains(Stamps.OVERTAKEN);
+  }
+
+  @Test
+  void butOneOfOtherNamesNeedsNoRenewal() throws IOException {
+    Runnable other = () -> update(ADD.replace("a.mars", "b.mars"));
+
+    assertThat(send(stamp(), other, "", () -> {}, ADD)).contains("\"applied\":1");
   }
 
   @Test
