@@ -2,6 +2,7 @@ package interisland.node;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.origin.update.Signatures;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
@@ -147,6 +148,10 @@ public final class Founder {
     List<Command<?>> orders = new ArrayList<>(gateway.orders());
     for (ZoneSource source : gateway.zones()) {
       for (ZoneText text : ZoneFiles.readTexts(List.of(source.path()))) {
+        // An export was served as it is, and `form` has no --force for it.
+        if (text.base() == null) {
+          Signatures.checkWhole(text.zone());
+        }
         zones.add(new Genesis.OwnZone(text.zone(), source.staleAfterMs(), text.base()));
         if (text.hidden()) {
           orders.add(new FeedCommand.Hide(List.of(new ZonePattern(text.zone().apex()))));

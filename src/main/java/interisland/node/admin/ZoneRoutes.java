@@ -259,7 +259,7 @@ public final class ZoneRoutes implements RouteGroup {
       if ((hidden || received.hidden()) && !dryRun) {
         requireHidden(apex);
       }
-      if (!Admission.isSigned(held)) {
+      if (!Signatures.isValidated(held.at(apex))) {
         Signatures.checkWhole(file);
       }
       Optional<Delta> delta = ZoneDifference.between(held, file);

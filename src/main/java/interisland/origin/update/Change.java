@@ -1,5 +1,6 @@
 package interisland.origin.update;
 
+import java.util.function.Supplier;
 import interisland.base.health.Refusal;
 import interisland.dns.Delta;
 import interisland.dns.Name;
@@ -145,6 +146,21 @@ final class Change {
   /** Refuses what {@link LargeSets} does. */
   void checkForSecondaries() {
     owners.values().forEach(owned -> LargeSets.check(owned.before, owned.records));
+  }
+
+  /**
+   * Refuses edits that have validators begin to check the zone, if a set has no signature.
+   *
+   * @param committed the apex's records before the pieces of a large transaction
+   */
+  void checkFirstSigning(Supplier<List<Rr>> committed) {
+    boolean large = draft.pieces() > 0;
+    if ((large || owners.containsKey(apex))
+        && Signatures.isValidated(standing(apex))
+        && !Signatures.isValidated(large ? committed.get() : draft.at(apex))) {
+      Signatures.checkNames(apex, owners.keySet(), this::standing);
+      Signatures.checkNames(apex, draft.names(), this::standing);
+    }
   }
 
   /** Adds the transaction to the draft, unless it changes nothing. */

@@ -1,5 +1,8 @@
 package interisland.origin.update;
 
+import interisland.dns.Rr;
+import java.util.function.Supplier;
+import java.util.List;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Serials;
@@ -18,9 +21,11 @@ final class OpenZone {
   private final LastUpdates lastUpdates;
   private final boolean refusesUpdates;
   private final boolean hasSecondary;
+  private final Supplier<List<Rr>> committedApex;
   private Editor editor = Editor.UNKNOWN;
 
-  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary) {
+  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary, Supplier<List<Rr>> committedApex) {
+    this.committedApex = committedApex;
     this.hasSecondary = hasSecondary;
     this.draft = draft;
     this.limit = limit;
@@ -56,6 +61,7 @@ final class OpenZone {
               .formatted(apex));
     }
     admit(change);
+    change.checkFirstSigning(committedApex);
     apply.run();
   }
 

@@ -94,17 +94,24 @@ public final class Signatures {
    * zone that publishes no key, so that passes. Any thread may call.
    */
   public static void checkWhole(Zone zone) {
-    Name apex = zone.apex();
-    if (!Admission.isSigned(zone) || !Admission.has(zone.at(apex), Type.DNSKEY)) {
-      return;
+    if (isValidated(zone.at(zone.apex()))) {
+      checkNames(zone.apex(), zone.names(), zone::at);
     }
-    for (Name owner : zone.names()) {
-      List<Rr> held = zone.at(owner);
+  }
+
+  /** Whether a zone with this apex is signed, and publishes a key. */
+  public static boolean isValidated(List<Rr> atApex) {
+    return Admission.isSigned(atApex) && Admission.has(atApex, Type.DNSKEY);
+  }
+
+  static void checkNames(Name apex, Iterable<Name> owners, Function<Name, List<Rr>> after) {
+    for (Name owner : owners) {
+      List<Rr> held = after.apply(owner);
       Set<Integer> types = new TreeSet<>();
       held.forEach(record -> types.add(record.type()));
       types.remove(Type.RRSIG);
       List<SetName> bare = unsigned(apex, owner, types, held);
-      if (!bare.isEmpty() && !isBelowCut(apex, owner, zone::at)) {
+      if (!bare.isEmpty() && !isBelowCut(apex, owner, after)) {
         throw new Refusal(
             Refusal.Reason.FORBIDDEN,
             "the zone %s is signed, but %s %s has no signature; sign the file again"

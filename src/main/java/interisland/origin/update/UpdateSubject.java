@@ -1,5 +1,7 @@
 package interisland.origin.update;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.health.Refusal;
 import interisland.base.store.Keyspace;
@@ -263,11 +265,13 @@ public final class UpdateSubject implements StateModule<UpdateCommand> {
   }
 
   private OpenZone open(Draft draft, SerialLimits limits) {
+    Name apex = draft.soa().owner();
     return new OpenZone(
         draft,
-        limits.of(draft.soa().owner(), Serials.of(draft.soa())),
+        limits.of(apex, Serials.of(draft.soa())),
         lastUpdates,
-        hasSecondary.test(draft.soa().owner()));
+        hasSecondary.test(apex),
+        () -> requireNonNull(replica.zones().snapshot().get(apex)).at(apex));
   }
 
   private void checkUpdatable(Name apex) {

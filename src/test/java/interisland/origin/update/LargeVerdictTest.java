@@ -2,6 +2,7 @@ package interisland.origin.update;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.LocalReplica;
 import interisland.dns.Name;
@@ -113,6 +114,31 @@ class LargeVerdictTest {
     }
     assertThat(String.join("\n", verdicts))
         .contains("taken true", "taken false", "names below", "of earth. SOA", "of a.earth. A");
+  }
+
+  @Test
+  void anUpdateThatFirstSignsAZoneMustSignEverySetBothWays() {
+    List<String> signing =
+        List.of(
+            SOA.formatted(2),
+            "earth. 60 DNSKEY 257 3 13 AQNR",
+            signature("earth.", "SOA", 0),
+            signature("earth.", "NS", 0),
+            signature("earth.", "DNSKEY", 0));
+    List<Name> owners = List.of(EARTH, Name.of("a.earth."));
+    for (boolean whole : new boolean[] {true, false}) {
+      Origin origin = new Origin(List.of("a.earth. 60 A 10.0.0.1"));
+      List<Rr> adds = new ArrayList<>(signing.stream().map(RecordText::parse).toList());
+      Supplier<Applied> send =
+          () -> {
+            var change = new Transaction(EARTH, List.of(), adds);
+            return whole ? origin.apply(change) : origin.applyInParts(change, owners, () -> {});
+          };
+
+      assertThat(send.get().refusal()).hasMessageContaining("a.earth. A has no signature");
+      adds.add(RecordText.parse(signature("a.earth.", "A", 0)));
+      assertThat(send.get().refusal()).isNull();
+    }
   }
 
   private static boolean signsSoa(Rr record) {
