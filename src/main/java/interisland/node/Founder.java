@@ -2,7 +2,6 @@ package interisland.node;
 
 import static java.util.Objects.requireNonNull;
 
-import interisland.origin.update.Signatures;
 import interisland.base.health.Refusal;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
@@ -17,6 +16,7 @@ import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.node.recovery.FoundingNote;
 import interisland.node.recovery.NewSiteMark;
+import interisland.origin.update.Signatures;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;

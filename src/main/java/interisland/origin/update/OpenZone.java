@@ -1,16 +1,16 @@
 package interisland.origin.update;
 
-import interisland.dns.Rr;
-import java.util.function.Supplier;
-import java.util.List;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.serial.Hold;
 import interisland.origin.serial.SerialLimit;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Provenance;
 import interisland.zone.journal.Draft;
+import java.util.List;
+import java.util.function.Supplier;
 import org.xbill.DNS.Type;
 
 /** An own zone's draft during one command, with the rules that each of its changes must keep. */
@@ -24,7 +24,12 @@ final class OpenZone {
   private final Supplier<List<Rr>> committedApex;
   private Editor editor = Editor.UNKNOWN;
 
-  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary, Supplier<List<Rr>> committedApex) {
+  OpenZone(
+      Draft draft,
+      SerialLimit limit,
+      LastUpdates lastUpdates,
+      boolean hasSecondary,
+      Supplier<List<Rr>> committedApex) {
     this.committedApex = committedApex;
     this.hasSecondary = hasSecondary;
     this.draft = draft;

@@ -27,10 +27,10 @@
 /// # Signed zones
 ///
 /// SOA's signatures makes the zone an ordinary one. A new set needs a signature too, unless it is a
-/// delegation or glue. `zone add`, `form`, and the load or update that first signs a zone, check every set if the
-/// zone has a DNSKEY. Signatures are not verified. `zone add`, `zone load` and `form --rebuilt`
-/// refuse to raise a signed zone's serial, and say how to go on. After a restore, it waits for its
-/// signer.
+/// delegation or glue. `zone add`, `form`, and the load or update that first signs a zone, check
+/// every set if the zone has a DNSKEY. Signatures are not verified. `zone add`, `zone load` and
+/// `form --rebuilt` refuse to raise a signed zone's serial, and say how to go on. After a restore,
+/// it waits for its signer.
 ///
 /// # Large transactions
 ///

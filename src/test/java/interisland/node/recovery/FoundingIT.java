@@ -244,6 +244,27 @@ class FoundingIT {
     assertThat(data(2).resolve("founding")).doesNotExist();
   }
 
+  @Test
+  void aSignedZoneWithAnUnsignedSetFoundsNothing(@TempDir Path other) throws Exception {
+    Path zone =
+        Files.writeString(
+            other.resolve("luna.zone"),
+            """
+            $ORIGIN luna.
+            @ 60 SOA ns.test. ops.test. 1 1 1 1 1
+            @ 60 NS ns.test.
+            @ 60 DNSKEY 257 3 13 AQNR
+            @ 60 RRSIG SOA 13 1 60 9 1 1 luna. AQNR
+            """);
+    Path folder = other.resolve("site");
+    Shell.interisland(
+            "init", "luna", "--dir", folder, "--number=2", "--host=127.0.0.1", "--zone", zone)
+        .ok();
+
+    assertThat(Shell.interisland("form", folder.resolve("luna-1.toml")).err())
+        .contains("luna. NS has no signature");
+  }
+
   private Path backUp(long takenAt) throws IOException {
     Path checkpoint = Folders.list(data(1).resolve("checkpoints")).getFirst();
     Path file = site.resolve("backup");
