@@ -113,7 +113,15 @@ final class Bars {
     for (Zone zone : state.zones().snapshot().all()) {
       ZoneModel modelled = model.has(zone.apex()) ? model.zone(zone.apex()) : null;
       if (modelled != null && zone.soa() != null && !modelled.origin.equals(site.name())) {
-        Version held = requireNonNull(modelled.withSerial(Serials.of(zone.soa())));
+        Version held = modelled.withSerial(Serials.of(zone.soa()));
+        if (held == null) {
+          // After a rollback the model cannot follow the origin, and this is not judged.
+          referee.fail(
+              new Violation(
+                  Invariant.P1_ONE_COMPLETE_SERIAL,
+                  site.name() + " holds " + zone.soa() + ", which was never made"));
+          continue;
+        }
         boolean waits = suffixes.barsReplicasOf(modelled.origin);
         referee.require(
             !waits || zone.info().withheld(),

@@ -70,8 +70,7 @@ final class Move implements Story {
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
     hides = zones.random.nextInt(4) == 0;
-    // An export also brings keys, which can cut off the papers that older ones have signed.
-    hurries = zones.random.nextInt(3) == 0 && !zones.rotatesKeys();
+    hurries = zones.random.nextInt(3) == 0;
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
     serials = zones.watchSerials(apex);
@@ -302,7 +301,7 @@ final class Move implements Story {
 
   private void open(Site site) {
     if (secrets.repeatAt(site)) {
-      serials.opened(site);
+
       zones.order(site, new FeedCommand.Open(List.of(apex)));
     }
   }

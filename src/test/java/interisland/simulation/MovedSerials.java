@@ -39,19 +39,13 @@ final class MovedSerials {
   /** These have gone back to a place that no origin need keep the history for. */
   private final Set<Site> restored = new HashSet<>();
 
-  /** The islands that have changed the zone while their suffix was closed. */
-  private final Set<Site> changers = new HashSet<>();
+  /** How often each subscriber has skipped. */
+  private final Map<Site, Integer> skips = new HashMap<>();
 
-  /** The sequence after which each island changed it so, unless it has been open there since. */
-  private final Map<Site, Long> closedAfter = new HashMap<>();
-
-  private final Set<Site> opened = new HashSet<>();
   private @Nullable Zone last;
 
-  /** Whether the zone was changed under a closed suffix, which has stayed closed as it moved on. */
-  private boolean unpublished;
-
-  private boolean maySkip;
+  /** How many orders may have left a gap. Each excuses one skip of each subscriber. */
+  private int orders;
 
   MovedSerials(SideZones zones, Name apex) {
     this.zones = zones;
@@ -61,39 +55,21 @@ final class MovedSerials {
 
   /** An operator has given an order that may skip serials. */
   void maySkip() {
-    maySkip = true;
-  }
-
-  /** An operator's order publishes only the present version, and none from while it was closed. */
-  void opened(Site site) {
-    opened.add(site);
-    if (unpublished) {
-      changers.add(site);
-    }
+    orders++;
   }
 
   /** A restore loses the zone's history only if the island held the zone in or after its backup. */
   void restored(Site site, Bars.Place backup) {
     Bars.Place since = freeSince.remove(site);
     restored.add(site);
-    maySkip |= since == null || since.compareTo(backup) > 0;
+    orders += since == null || since.compareTo(backup) > 0 ? 1 : 0;
   }
 
   /** The island has changed, replaced or removed the zone. */
   void changed(Site site, Island island, @Nullable Zone zone, boolean replaced) {
     boolean own = zone != null && zone.info().origin().equals(site.name());
     if (zone != null && own) {
-      if (island.suffixes().isClosed(apex)) {
-        changers.add(site);
-        unpublished |= !replaced;
-        closedAfter.compute(
-            site,
-            (_, old) ->
-                replaced ? null : Objects.requireNonNullElse(old, zone.head().sequence() - 1));
-      } else {
-        closedAfter.remove(site);
-      }
-      maySkip |= replaced && zones.hasRestored() && !followsLast(zone);
+      orders += replaced && zones.hasRestored() && !followsLast(zone) ? 1 : 0;
       last = zone;
       freeSince.remove(site);
       long sequence = zone.head().sequence();
@@ -106,9 +82,7 @@ final class MovedSerials {
               sequence,
               new HashSet<>(reached.keySet())));
     }
-    if (own
-        || deed(island).holder().equals(site.name())
-        || !ZonePattern.anyMatches(island.feeds().status().patterns(), apex)) {
+    if (own || !ZonePattern.anyMatches(island.feeds().status().patterns(), apex)) {
       forget(site);
     } else if (zone != null && zone.whole()) {
       long sequence = zone.head().sequence();
@@ -116,8 +90,11 @@ final class MovedSerials {
       Zone old = held.put(site, zone);
       boolean same =
           replaced && old != null && (Objects.equals(old.soa(), zone.soa()) || isLeap(old, zone));
+      boolean skipped = replaced && before != null && sequence > before && !same;
+      boolean excused = isExcused(site);
+      skips.merge(site, skipped ? 1 : 0, Integer::sum);
       zones.referee.require(
-          !replaced || before == null || sequence <= before || same || isExcused(site),
+          !skipped || excused,
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
           () -> "%s skipped from #%d to #%d of %s".formatted(site.name(), before, sequence, apex));
     }
@@ -160,7 +137,7 @@ final class MovedSerials {
   }
 
   private boolean isExcused(Site site) {
-    return maySkip || restored.contains(site) || opened.stream().anyMatch(changers::contains);
+    return skips.getOrDefault(site, 0) < orders || restored.contains(site);
   }
 
   private void look() {
@@ -169,11 +146,6 @@ final class MovedSerials {
       Deed deed = deed(island);
       if (deed.holder().equals(machine.site.name())) {
         freeSince.remove(machine.site);
-        forget(machine.site); // it takes the zone from a file
-        if (island.state().leads() && !island.suffixes().isClosed(apex)) {
-          unpublished = false;
-          closedAfter.remove(machine.site);
-        }
       } else if (island.state().leads()) {
         freeSince.putIfAbsent(
             machine.site, new Bars.Place(island.state().epoch(), island.state().position()));
@@ -195,8 +167,10 @@ final class MovedSerials {
     }
     for (Site site : zones.world.sites().stream().filter(stay.subscribers::contains).toList()) {
       zones.referee.require(
-          reached.get(site) >= closedAfter.getOrDefault(giver, stay.last)
-              || isExcused(site)
+          reached.get(site) >= stay.last
+              || site.name().equals(deed.holder())
+              || orders > 0
+              || restored.contains(site)
               || objection(authority, giver).isPresent(),
           Invariant.P4_EVERY_SERIAL_IN_ORDER,
           () -> authority + " would remove " + giver.name() + ", which " + site.name() + " needs");

@@ -78,10 +78,6 @@ final class SideZones {
     return trial.operator.hasRestored();
   }
 
-  boolean rotatesKeys() {
-    return trial.faults.kinds.contains(Faults.Kind.KEY_ROTATION);
-  }
-
   <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }

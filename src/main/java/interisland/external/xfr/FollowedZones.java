@@ -311,7 +311,7 @@ final class FollowedZones {
   int advance(Advance advance) {
     Draft draft = following(advance, ledger::draft);
     for (ByteReader in = new ByteReader(advance.deltas()); in.remaining() > 0; ) {
-      draft.apply(Delta.read(in));
+      apply(draft, Delta.read(in));
     }
     return commit(advance, draft);
   }
@@ -327,13 +327,22 @@ final class FollowedZones {
     Rr soa = Rr.read(in);
     Pieces.Part edits = PackedPart.read(in, draft);
     if (part.last()) {
-      draft.apply(new Delta(soa, edits.deletes(), edits.adds()));
+      apply(draft, new Delta(soa, edits.deletes(), edits.adds()));
       return commit(part.advance(), draft);
     }
-    draft.applyPiece(edits.deletes(), edits.adds());
+    RepeatedAdditions.apply(
+        draft, edits.deletes(), edits.adds(), adds -> draft.applyPiece(edits.deletes(), adds));
     ledger.stage(draft);
     staged.put(apex, new Staged(part.series(), part.index() + 1, draft.pieces()));
     return Serials.of(draft.soa());
+  }
+
+  private static void apply(Draft draft, Delta delta) {
+    RepeatedAdditions.apply(
+        draft,
+        delta.deletes(),
+        delta.adds(),
+        adds -> draft.apply(new Delta(delta.soa(), delta.deletes(), adds)));
   }
 
   private Draft following(Advance advance, Function<Name, Draft> drafting) {

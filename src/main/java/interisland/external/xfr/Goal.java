@@ -13,6 +13,7 @@ import java.util.List;
  * records. It may not if our serial stands for other records there. Any thread may call.
  */
 final class Goal {
+  final Zone ours;
   final Rr soa;
   final boolean checked;
 
@@ -21,6 +22,7 @@ final class Goal {
 
   /** Reads both zones if the records are to be checked. Otherwise only the serial counts. */
   Goal(Zone ours, Zone theirs, boolean checked) {
+    this.ours = ours;
     this.checked = checked;
     soa = requireNonNull(theirs.soa());
     gain = checked ? sumWhereDifferent(theirs, ours) - sumWhereDifferent(ours, theirs) : 0;

@@ -89,6 +89,7 @@ final class TransferReader {
   private @Nullable Goal goal;
   private boolean backwards;
   private @Nullable EarlierVersion earlier;
+  private @Nullable RepeatedAdditions repeats;
   private long gained;
   private boolean goalMet;
 
@@ -109,6 +110,7 @@ final class TransferReader {
    */
   TransferReader towards(@Nullable Goal end) {
     goal = end;
+    repeats = end != null && end.checked ? new RepeatedAdditions(end.ours) : null;
     return this;
   }
 
@@ -208,8 +210,8 @@ final class TransferReader {
     if (earlier != null && !goalMet) {
       earlier.undo(record, adding == null);
     }
-    if (goal != null) {
-      gained += adding == null ? -Goal.hash(record) : Goal.hash(record);
+    if (repeats != null) {
+      gained += repeats.gain(record, adding != null);
     }
     hold(record);
     if (keeping) {

@@ -253,6 +253,7 @@ final class FeedFounding {
     registry.settings.published.clear(); // a pattern may have been hidden again since the backup
     registry.settings.hidesHeard.clear();
     registry.settings.witnessesAsked.clear();
+    registry.tenures.state.papersAskedAt.clear();
     for (Feed feed : registry.takeAll()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

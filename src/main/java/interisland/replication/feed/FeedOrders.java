@@ -180,6 +180,9 @@ final class FeedOrders {
   }
 
   void retry(Name apex) {
+    if (new TailReceiver(context, registry.get(), replicas).retry(apex)) {
+      return;
+    }
     Held held = held(apex);
     if (!held.feed().isStopped(held.listing().id())) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " has not stopped");

@@ -14,6 +14,8 @@ import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.move.MoveAlarms;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
+import interisland.replication.feed.registry.UnopenedZones;
+import interisland.replication.feed.state.Forks;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -267,7 +269,7 @@ final class Inspector {
       }
       if (measure) {
         checkProgress(feed, registry.topology());
-        checkFollowers(feed, now);
+        checkFollowers(registry, feed, now);
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
@@ -311,6 +313,14 @@ final class Inspector {
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
+    SortedMap<Name, Forks.Stop> tails = feed.forks.stopped();
+    if (!tails.isEmpty()) {
+      alarms.put(
+          new Key(AlarmKind.ZONE_STOPPED, feed.origin),
+          ("%d zone(s), among them %s, cannot take their last transactions from that island, because %s. Their names miss."
+                  + " They go on by themselves once there is more room. To skip serials instead, run `interisland refill %2$s`")
+              .formatted(tails.size(), tails.firstKey(), tails.firstEntry().getValue().reason()));
+    }
     List<Long> stopped = feed.stopped();
     if (!stopped.isEmpty()) {
       alarms.put(
@@ -359,9 +369,11 @@ final class Inspector {
             && !feed.offer.awaitsAdoption(feed.epoch())
             && (!feed.listed()
                 || !feed.refills.isEmpty()
-                || !feed.forks.withdrawn().stream().allMatch(feed.forks::isParked)
+                || !feed.forks.withdrawn().stream()
+                    .allMatch(
+                        apex -> feed.forks.isParked(apex) || feed.forks.stopped().containsKey(apex))
                 || !feed.forks.doubted().isEmpty()
-                || !feed.forks.draining().isEmpty()
+                || feed.forks.draining().size() > feed.forks.stopped().size()
                 || origin(feed, topology).zonesBehind() > feed.stopped().size());
     if (waits) {
       stalls.waiting(
@@ -422,19 +434,19 @@ final class Inspector {
   }
 
   /** A follower has no place in the zone, so no subscriber's backlog counts its history. */
-  private void checkFollowers(Feed feed, Map<Key, String> alarms) {
+  private void checkFollowers(Registry registry, Feed feed, Map<Key, String> alarms) {
     Map<String, Long> kept = new TreeMap<>();
     feed.followers.zones().stream()
         .filter(
             apex -> {
-              long first = feed.followers.first(apex);
+              long first = neededAfter(registry, feed, apex);
               return first != Cursor.NONE
                   && first < requireNonNull(context.zone(apex)).head().sequence();
             })
         .limit(MAX_ZONES_MEASURED)
         .forEach(
             apex -> {
-              long bytes = context.ledger().historyBytes(apex, feed.followers.first(apex));
+              long bytes = context.ledger().historyBytes(apex, neededAfter(registry, feed, apex));
               feed.followers.of(apex).stream()
                   .map(Unreported::answerer)
                   .distinct()
@@ -447,5 +459,10 @@ final class Inspector {
                 new Key(AlarmKind.HISTORY_HELD, island),
                 "%d MiB of history is kept for %s, which held zones before they moved here or were published again. If it is gone for good, run `interisland dismiss %2$s`"
                     .formatted(Math.ceilDiv(bytes, 1 << 20), island)));
+  }
+
+  private static long neededAfter(Registry registry, Feed feed, Name apex) {
+    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
+    return start != null ? start.sequence() : feed.followers.first(apex);
   }
 }

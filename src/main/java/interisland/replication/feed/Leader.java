@@ -1,11 +1,13 @@
 package interisland.replication.feed;
 
 import interisland.dtn.stream.Transport;
+import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.move.Giving;
+import interisland.replication.feed.move.MissingPapers;
 import interisland.replication.feed.publish.CopyMaker;
 import interisland.replication.feed.publish.Crowding;
 import interisland.replication.feed.publish.FeedAgenda;
@@ -93,6 +95,10 @@ final class Leader {
     }
     if (new Giving(context, registry.get()).due() != null) {
       propose(new FeedCommand.Convey(papersApart), () -> {});
+    }
+    List<Deed> bare = new MissingPapers(context, registry.get()).due();
+    if (!bare.isEmpty()) {
+      propose(new FeedCommand.AskPapers(bare.stream().map(Deed::suffix).toList()), () -> {});
     }
     leadPartings();
     crowding.count(registry.get().feeds().values());

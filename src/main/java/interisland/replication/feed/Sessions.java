@@ -8,6 +8,7 @@ import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.move.LongPapers;
+import interisland.replication.feed.move.MissingPapers;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Retirement;
@@ -96,6 +97,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void discarded(String from) {
     hearing.askAgain(from);
+    registry.get().tenures.askAgainForPapers(from);
     rejectAll(from);
     for (Feed feed : registry.get().takeAll()) {
       FeedSubscriber subscriber = feed.subscribers.get(from);
@@ -251,6 +253,9 @@ final class Sessions implements Transport.Reader {
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.PapersPart part ->
           new LongPapers(context, registry.get().tenures).hear(from, part);
+      case Control.AskPapers question ->
+          new MissingPapers(context, registry.get()).answer(from, question);
+      case Control.NoPapers answer -> new MissingPapers(context, registry.get()).hear(from, answer);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->
@@ -269,7 +274,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void restarted(String island) {
     sealedHides().giveBack(island);
-    registry.get().tenures.streamsLost(island);
+    registry.get().tenures.askAgainForPapers(island);
     hearing.askAgain(island);
     for (Feed feed : registry.get().takeAll()) {
       if (feed.session.isWith(island)) {

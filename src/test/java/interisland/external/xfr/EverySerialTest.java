@@ -54,6 +54,30 @@ class EverySerialTest {
     assertEverySerialTaken();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenEachStepAddsARecordThatIsThere(boolean comparedWhole) {
+    addHosts(4, 1);
+    journal.replaceAll(
+        step ->
+            new Delta(
+                step.soa(),
+                step.deletes(),
+                Stream.concat(
+                        step.adds().stream(),
+                        Stream.concat(
+                            records(OLD).stream(), journal.getFirst().adds().stream().limit(1)))
+                    .toList()));
+    if (comparedWhole) {
+      readdress();
+    } else {
+      rig.notifyOf("earth.");
+    }
+
+    assertEverySerialTaken();
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(comparedWhole ? 2 : 1);
+  }
+
   @Test
   void afterARestoreOrASwitch() {
     rig.replica.entry(() -> rig.replica.state.zones().withhold(EARTH, Behind.PRIMARY, true));

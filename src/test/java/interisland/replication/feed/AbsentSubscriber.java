@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
+import interisland.origin.serial.Leaps;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -16,6 +17,7 @@ import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -154,5 +156,35 @@ abstract class AbsentSubscriber {
         .as("tail-outlives-hide")
         .noneMatch(
             each -> each.session() == TailPart.NO_SESSION && !TailPart.decode(each.body()).isEnd());
+  }
+
+  void restoreLuna() {
+    luna.replica.entry(() -> new Leaps(luna.replica.state, luna.ledger).restore(0));
+    luna.restore();
+    sea.run(70_000);
+  }
+
+  void addBeforeThePapers(Island taker, Island giver) {
+    sea.couriers.holdUp(taker.name);
+    offer(taker.name);
+    taker.order(new DirectoryCommand.Replace(giver.directory.federation()));
+    Zone export = giver.zone(FARM);
+    taker.replica.entry(() -> taker.install(export));
+  }
+
+  /** The serials that Mars holds from now on, in order. */
+  List<Integer> serialsAtMars() {
+    List<Integer> serials = new ArrayList<>();
+    mars.watch(
+        zones ->
+            Optional.ofNullable(zones.get(APEX))
+                .map(Zone::soa)
+                .map(Serials::of)
+                .ifPresent(serials::add));
+    return serials;
+  }
+
+  static void open(Island island) {
+    island.order(new FeedCommand.Open(List.of(APEX)));
   }
 }

@@ -38,6 +38,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +67,10 @@ public final class Archipelago {
   final SortedMap<String, Island> islands = new TreeMap<>();
   final Couriers couriers = new Couriers(scheduler);
   long skippedMs;
+
+  /** Unless this is set, an island whose couriers are held up gets no papers by asking either. */
+  boolean asksPastCouriers;
+
   Federation federation;
 
   /** Each link is two names and a dash. Each island has the suffix of its name. */
@@ -233,6 +238,11 @@ public final class Archipelago {
       }
       random = new Random(name.hashCode() + scheduler.millis());
       replica = new LocalReplica(name, new ZoneTables(), scheduler, () -> now() + clockErrorMs);
+      replica.lost =
+          command ->
+              !asksPastCouriers
+                  && couriers.isHeldUp(name)
+                  && new String(command, StandardCharsets.ISO_8859_1).contains("AskPapers");
       if (old != null) {
         replica.state.found(old.replica.state.epoch() + 1, now());
       }

@@ -2,12 +2,16 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.Cbor;
 import interisland.dns.Serials;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.state.Carried;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -367,5 +371,32 @@ class CarriedReplicaTest extends AbsentSubscriber {
     }
     edit(holder, 2);
     return holder;
+  }
+
+  @Test
+  void aRowOfTheLastReleaseIsRead() {
+    record Earlier(
+        String maker, Head head, List<String> holders, long generation, List<String> asked) {}
+    Head head = new Head(1, 2, new byte[32], new byte[32]);
+    byte[] row = Cbor.encode(new Earlier("earth", head, List.of("luna"), 7, List.of()));
+
+    assertThat(Cbor.decode(row, Carried.class))
+        .isEqualTo(new Carried("earth", head, new Moment(0, 0), List.of("luna"), 7, List.of()));
+  }
+
+  /** Earth's list of its second stay comes after Luna's, whose copy Mars has declined meanwhile. */
+  @Test
+  void aLateListOfAnEarlierHolderDoesNotKeepTheCopyAway() {
+    startAndCutMarsOff();
+    offer("luna");
+    offer("earth");
+    sea.network.silenceUnnoticed = true;
+    sea.run(5000);
+    move(earth, luna);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
+    sea.couriers.release("mars");
+    sea.run(70_000);
+
+    assertMarsGetsEverySerial(luna);
   }
 }

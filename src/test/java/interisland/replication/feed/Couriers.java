@@ -29,6 +29,10 @@ final class Couriers {
     List.of(islands).forEach(island -> heldUp.putIfAbsent(island, new ArrayList<>()));
   }
 
+  boolean isHeldUp(String island) {
+    return heldUp.containsKey(island);
+  }
+
   void release(String... islands) {
     for (String island : islands) {
       List<Packet> packets = heldUp.getOrDefault(island, List.of());

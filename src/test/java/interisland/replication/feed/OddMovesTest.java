@@ -3,20 +3,16 @@ package interisland.replication.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import interisland.KnownBug;
-import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
-import interisland.origin.serial.Leaps;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,14 +38,7 @@ class OddMovesTest extends AbsentSubscriber {
     titan.replica.entry(() -> titan.install(export));
     titan.order(new FeedCommand.Open(List.of(APEX)));
     edit(titan, 1);
-    List<Integer> serials = new ArrayList<>();
-    mars.watch(
-        zones ->
-            Optional.ofNullable(zones.get(APEX))
-                .map(Zone::soa)
-                .map(Serials::of)
-                .ifPresent(serials::add));
-
+    List<Integer> serials = serialsAtMars();
     reconnect();
 
     assertThat(serials).containsSubsequence(3, 100_005_000, 100_005_001);
@@ -145,6 +134,7 @@ class OddMovesTest extends AbsentSubscriber {
     sea.offer(FARM, name);
     luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
     luna.order(new FeedCommand.Open(List.of(APEX)));
+    tellLunaThatThePapersAreLost();
     sea.run(70_000);
     Island taker = sea.islands.get(name);
     assertThat(taker.feeds.isAwaited(APEX)).isTrue();
@@ -224,6 +214,7 @@ class OddMovesTest extends AbsentSubscriber {
     sea.network.open = (_, _) -> false;
     luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
     offer("luna");
+    open(luna);
     offer("earth");
     assertThat(earth.feeds.awaitsPapers(APEX)).isTrue();
 
@@ -246,6 +237,7 @@ class OddMovesTest extends AbsentSubscriber {
     offer("luna");
     sea.offer(FARM, "titan");
     luna.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    tellLunaThatThePapersAreLost();
     sea.run(70_000);
     Zone export = earth.zone(FARM);
     titan.replica.entry(() -> titan.install(export));
@@ -269,10 +261,11 @@ class OddMovesTest extends AbsentSubscriber {
       sea.couriers.holdUp("luna");
     }
     offer("luna");
+    sea.network.lost = _ -> false;
     earth.transport.startOver();
     sea.couriers.release("luna");
     sea.run(70_000);
-    assertThat(luna.feeds.awaitsPapers(APEX)).isTrue();
+    assertThat(luna.feeds.awaitsPapers(APEX)).isFalse();
 
     offer("titan");
 
@@ -281,7 +274,6 @@ class OddMovesTest extends AbsentSubscriber {
 
   /** Earth's papers reach Luna after Titan's, and both before Titan's deed. */
   @Test
-  @KnownBug("old-long-papers-oust-new-ones")
   void longPapersOfAnEarlierStayLeaveTheLaterOnes() {
     startWithTitan();
     earth.feeds.sendPapersApart();
@@ -391,17 +383,9 @@ class OddMovesTest extends AbsentSubscriber {
         .noneMatch(Control.Unneeded.class::isInstance);
   }
 
-  private void restoreLuna() {
-    luna.replica.entry(() -> new Leaps(luna.replica.state, luna.ledger).restore(0));
-    luna.restore();
-    sea.run(70_000);
-  }
-
-  private void addBeforeThePapers(Island taker, Island giver) {
-    sea.couriers.holdUp(taker.name);
-    offer(taker.name);
-    taker.order(new DirectoryCommand.Replace(giver.directory.federation()));
-    Zone export = giver.zone(FARM);
-    taker.replica.entry(() -> taker.install(export));
+  private void tellLunaThatThePapersAreLost() {
+    long generation = luna.directory.federation().deeds().of(APEX).generation();
+    byte[] answer = new Control("earth", 0, new Control.NoPapers(APEX, generation)).encode();
+    luna.transport.receive(new StreamMessage("earth", "luna", Transport.Channel.CONTROL, answer));
   }
 }

@@ -316,16 +316,11 @@ class PartingTest extends AbsentSubscriber {
     assertNothingIsKept();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void butAnOrderPublishesOnlyWhatTheZoneThenHas(boolean hides) {
+  @Test
+  void butAHidePublishesOnlyWhatTheZoneThenHas() {
     updateAtLunaBeforeThePapers();
-    if (hides) {
-      luna.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
-      luna.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
-    } else {
-      luna.order(new FeedCommand.Open(List.of(APEX)));
-    }
+    luna.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    luna.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
     sea.couriers.release("luna");
     reconnect();
 

@@ -122,6 +122,9 @@ public sealed interface FeedCommand extends Command<Boolean> {
     }
   }
 
+  /** The leader's: asks the givers of these suffixes for their papers. */
+  record AskPapers(List<Name> suffixes) implements FeedCommand {}
+
   /** The leader's: sends an island more of the last transactions of zones that left the list. */
   record SendTails(String island) implements FeedCommand {}
 

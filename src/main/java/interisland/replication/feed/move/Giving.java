@@ -16,6 +16,7 @@ import interisland.origin.serial.UnseenSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
@@ -69,7 +70,7 @@ public record Giving(Context context, Registry registry) {
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
         && !context.transport().isOutdated(taker)
-        && !registry.tenures.isClosedForPapers(title.suffix())
+        && !registry.tenures.mustAwaitPapers(title.suffix())
         && isSureOf(title.suffix());
   }
 
@@ -113,20 +114,23 @@ public record Giving(Context context, Registry registry) {
     if (deed != null && deed.holder().equals(context.island())) {
       context.directory().convey(deed, new byte[0]);
     } else if (deed != null) {
-      List<Zone> leaving = currentZones(goesWith(deed.suffix()));
+      for (Zone zone : currentZones(goesWith(deed.suffix()))) {
+        registry.tenures.handOver(zone.apex(), deed);
+        new Partings(context, registry).leaveUnlisted(zone);
+      }
       convey(deed, papers(deed.suffix(), hiding), apart);
-      leaving.forEach(zone -> registry.tenures.handOver(zone.apex(), deed));
     }
     return deed != null;
   }
 
   private void convey(Deed deed, Papers papers, boolean apart) {
     byte[] whole = papers.toBytes();
-    if (!apart && whole.length <= Directory.MAX_PAPERS_BYTES) {
-      context.directory().convey(deed, whole);
-    } else {
-      context.directory().convey(deed, papers.toAbridgedBytes(deed.suffix()));
-      new LongPapers(context, registry.tenures).send(deed, whole);
+    boolean isLong = apart || whole.length > Directory.MAX_PAPERS_BYTES;
+    context.directory().convey(deed, isLong ? papers.toAbridgedBytes(deed.suffix()) : whole);
+    new MissingPapers(context, registry).keep(deed, whole, isLong);
+    if (isLong) {
+      new LongPapers(context, registry.tenures)
+          .send(deed.holder(), deed.suffix(), deed.generation(), whole);
     }
   }
 

@@ -17,24 +17,21 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Papers that are too long for a deed, which every party stores. The giver sends them to the taker
- * alone, and they may come before the deed or after it. It runs only while a command is applied.
+ * Papers that are too long for a deed, which every party stores, or that are {@linkplain
+ * MissingPapers missing}. The giver sends them to the taker alone, and they may come before the
+ * deed or after it. It runs only while a command is applied.
  */
 public record LongPapers(Context context, Tenures tenures) {
   private static final int PART_BYTES = 1 << 19;
 
-  void send(Deed deed, byte[] papers) {
-    byte[] sealed =
-        context
-            .directory()
-            .keyring()
-            .seal(deed.holder(), purpose(deed.suffix(), deed.generation()), papers);
+  void send(String taker, Name suffix, long generation, byte[] papers) {
+    byte[] sealed = context.directory().keyring().seal(taker, purpose(suffix, generation), papers);
     int count = Math.ceilDiv(sealed.length, PART_BYTES);
     for (int index = 0; index < count; index++) {
       int start = index * PART_BYTES;
       byte[] bytes = Arrays.copyOfRange(sealed, start, Math.min(sealed.length, start + PART_BYTES));
-      var part = new Control.PapersPart(deed.suffix(), deed.generation(), index, count, bytes);
-      context.send(deed.holder(), new Control(context.island(), 0, part));
+      var part = new Control.PapersPart(suffix, generation, index, count, bytes);
+      context.send(taker, new Control(context.island(), 0, part));
     }
   }
 
@@ -52,6 +49,10 @@ public record LongPapers(Context context, Tenures tenures) {
     ByteWriter sealed = new ByteWriter();
     Page.walk(store, parts, row -> sealed.raw(row.value()));
     store.deletePrefix(parts);
+    Tenures.Sender waiting = tenures.state.longPapers.get(part.suffix());
+    if (waiting != null && waiting.generation() > part.generation()) {
+      return; // these are of an earlier stay of the suffix
+    }
     context
         .directory()
         .keyring()

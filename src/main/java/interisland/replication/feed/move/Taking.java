@@ -20,7 +20,6 @@ import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Tenures;
-import interisland.replication.feed.registry.UnopenedZones;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.state.Strand;
@@ -29,13 +28,11 @@ import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
-import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -70,6 +67,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       Deed deed = after.of(suffix);
       if (deed != null && deed.suffix().equals(suffix) && !deed.equals(old)) {
         new UnseenSerials(context.store()).seen(deed);
+        new MissingPapers(context, registry).dropBefore(deed);
       }
       if (deed != null && deed.holder().equals(context.island())) {
         if (founding && deed.generation() == 0) {
@@ -122,15 +120,15 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     OwnSuffixes suffixes = context.suffixes();
     Tenures tenures = registry.tenures;
     boolean gained = old == null || !deed.continues(old);
-    if (gained || (papers != null && tenures.awaitsPapers(suffix))) {
-      passUnseenSerials(suffix, old, deed, papers, gained);
+    if (!gained && (papers == null || !tenures.awaitsPapers(suffix))) {
+      return; // papers can come twice, and abridged ones after the whole
     }
-    // Abridged papers add nothing to whole ones that overtook them.
-    if (papers != null && (!papers.abridged() || gained || tenures.awaitsPapers(suffix))) {
+    passUnseenSerials(suffix, old, deed, papers, gained);
+    if (papers != null) {
       // An island that was formed from an export has had the deed without knowing what it promised.
-      boolean unchecked = !gained && tenures.awaitsPapers(suffix);
+      boolean unchecked = !gained;
       boolean open = inherit(suffix, papers, gained);
-      if (gained || (unchecked && !suffixes.wasRestored() && suffixes.awaitsPublish(suffix))) {
+      if (gained || (!suffixes.wasRestored() && suffixes.awaitsPublish(suffix))) {
         suffixes.arrived(suffix, !open || papers.abridged());
       }
       if (unchecked) {
@@ -162,7 +160,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       } else {
         tenures.endWaitForPapers(suffix);
       }
-    } else if (gained && (old != null || deed.generation() > 0 || suffixes.wasRestored())) {
+    } else if (old != null || deed.generation() > 0 || suffixes.wasRestored()) {
       suffixes.arrived(suffix, true);
       if (!deed.giver().equals(Deed.NOBODY)) {
         tenures.awaitPapers(suffix);
@@ -175,8 +173,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
 
   /** Without papers, any zone was awaited at the suffix. They now say which zones are. */
   private void endWaitForUnknownZone(Name suffix) {
-    Papers.Promise promise = registry.tenures.awaited().get(suffix);
-    if (promise != null && promise.isPartOfZoneAt(Deed.NOBODY)) {
+    if (registry.tenures.awaitsUnknownZone(suffix)) {
       registry.tenures.endWait(suffix);
     }
   }
@@ -323,19 +320,10 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
   private void goOnFrom(FollowerTable.Followed given, Zone added, List<String> islands) {
     Name apex = added.apex();
     Followers followers = registry.takeOwn().followers;
-    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
-    long first = start != null ? start.sequence() : context.ledger().oldestSequence(apex);
+    long first = registry.tenures.addedAt(apex);
     // Others may have seen a zone that has come back, whose sequence was lost on the way.
-    long from = Math.max(first, given.sequence());
-    Head head = added.head();
-    context.ledger().passTo(apex, added.info(), head.at(head.sequence() - first + from));
-    registry.tenures.unopened.renumber(apex, from);
-    if (start != null && !context.suffixes().isClosed(apex)) {
-      followers.set(apex, from, islands, Strand.entering(given.strand(), start.digest()));
-      followers.noteFirstAt(apex, OptionalLong.of(start.time()));
-    } else {
-      followers.set(apex, Cursor.NONE, islands, given.strand());
-    }
+    new Partings(context, registry).renumber(added, Math.max(0, given.sequence() - first));
+    followers.set(apex, Cursor.NONE, islands, given.strand());
   }
 
   /** Hides what the giver hid, and says whether the suffix may then be open. */

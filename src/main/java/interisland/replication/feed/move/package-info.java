@@ -86,12 +86,15 @@
 /// hidden. Papers and lists say where the present strand began. A tail is sent only while the
 /// holder's list names its strand. Otherwise its subscribers skip to a fresh copy.
 ///
-/// A zone that was added before its papers is renumbered when they come, and followers get the
-/// updates that were made meanwhile. Until then the suffix is closed, and is not signed over again,
-/// unless they were lost or could not be used. If an operator opens it first, only the present
-/// version is published, at a sequence beyond all of the giver's. A hub may have given the zone to
-/// an island that it has yet to report. So one mark stands for all the others behind it, until the
-/// hub has heard that the zone left, and has named those that it served.
+/// A zone that was added before its papers is renumbered when they come. Until then the suffix is
+/// closed, and its island asks the giver for them once an hour. It is not signed over again unless
+/// they are lost or of no use, or an operator opens it and adds or gives up its zone. A zone that
+/// is listed ahead of its papers has sequences beyond all of the giver's.
+///
+/// A closed suffix only delays a zone's changes. Followers get them once it is opened, here or at a
+/// later holder, unless the zone was hidden in between. A hub may have given the zone to an island
+/// that it has yet to report. So one mark stands for all the others behind it, until the hub has
+/// heard that the zone left, and has named those that it served.
 ///
 /// An origin asks each of these islands once an hour whether it still needs what is kept. For one
 /// that is gone, run `dismiss` at both origins. An authority that hears of a deed asks the old
@@ -107,10 +110,9 @@
 /// - Signed. At the new island: Add its export as usual. After a restore of the new island, sign it
 ///   with the serial that the refusal names.
 /// - From a primary. At the new island: `primary add`. The zone goes on from the deed's version
-///   through each later serial, if the primary's IXFR reaches back that far. At an island that was
-///   ever restored, `publish` the suffix first; its hosts see the zone once the newest serial is
-///   in. Other records at the deed's serial are refused, under `primary-behind`. At the old island:
-///   `primary remove --drop`.
+///   through each later serial, if the primary's IXFR reaches back that far. The hosts of an island
+///   that was ever restored see the zone once the newest serial is in. Other records at the deed's
+///   serial are refused, under `primary-behind`. At the old island: `primary remove --drop`.
 /// - A catalog's member. At the new island: `primary add`, for the zone or its catalog, unless that
 ///   is followed already. At the old island: The copy goes by itself once the new island has its
 ///   version. If `zone-moved` stays, give `primary remove --drop`. The catalog may go on listing

@@ -52,6 +52,7 @@ public final class CopyMaker {
   private static final int SMALL_ZONE_NAMES = 2000;
   private static final int NAMES_A_BATCH = 8000;
   private static final int ZONES_A_BATCH = 256;
+  private static final long REWIND_PAUSE_MS = 10_000;
 
   /** The last parts under one seal stop at this size, as few names may hold much data. */
   private static final int ENDS_BYTES = 256_000;
@@ -111,7 +112,10 @@ public final class CopyMaker {
   /** The zones whose copies are being made, each with the sequence of its copy. */
   private final Map<Long, Long> underWay = new HashMap<>();
 
-  /** The zones that this node has failed to rewind. Their followers take a later copy. */
+  /** The zones whose rewinding has just failed. They get no copy until it is tried again. */
+  private final Set<Long> resting = new HashSet<>();
+
+  /** The zones whose history does not lead back to their first version. */
   private final Set<Long> unrewound = new HashSet<>();
 
   private boolean smallBusy;
@@ -164,7 +168,7 @@ public final class CopyMaker {
 
   private @Nullable Encoding begin(Feed own, long id) {
     Zone zone = own.held(id);
-    if (zone == null || own.holdsBack(zone)) {
+    if (zone == null || own.holdsBack(zone) || resting.contains(id)) {
       return null;
     }
     Listing listing = own.catalog.require(id);
@@ -227,13 +231,7 @@ public final class CopyMaker {
             then.run();
             return;
           }
-          if (isWanted.getAsBoolean()) {
-            unrewound.add(encoding.id);
-            LOG.warn(
-                "the first version of {} could not be made again, so subscribers that lack it may skip serials: {}",
-                encoding.zone.apex(),
-                Failures.cause(failure).getMessage());
-          }
+          failedToRewind(encoding, Failures.cause(failure));
           done.accept(false);
         };
     var _ =
@@ -242,6 +240,27 @@ public final class CopyMaker {
             .whenComplete(
                 (zone, failure) ->
                     context.replica().loop().execute(() -> rewound.accept(zone, failure)));
+  }
+
+  private void failedToRewind(Encoding encoding, Throwable cause) {
+    long id = encoding.id;
+    LOG.warn(
+        "the first version of {} could not be made again: {}",
+        encoding.zone.apex(),
+        cause.toString());
+    if (cause instanceof Refusal refusal && refusal.reason() == Refusal.Reason.CONFLICT) {
+      unrewound.add(id);
+    } else if (resting.add(id)) {
+      context
+          .replica()
+          .loop()
+          .schedule(
+              REWIND_PAUSE_MS,
+              () -> {
+                resting.remove(id);
+                request(id);
+              });
+    }
   }
 
   /** The callback hears whether every copy is stored, and this node still leads. */

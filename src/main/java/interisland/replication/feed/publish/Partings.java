@@ -12,6 +12,8 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.UnopenedZones;
+import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Catalog;
@@ -25,6 +27,7 @@ import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
+import interisland.zone.journal.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -66,11 +69,24 @@ public record Partings(Context context, Registry registry) {
     }
     Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
     long least = Strand.sequenceWithoutPapers(deed);
-    if (zone.head().sequence() < least) {
-      long first = followsOtherVersions(zone) ? Strand.sequenceInMidStrand(deed) : least;
-      context.ledger().passTo(apex, zone.info(), zone.head().at(first));
+    long first = firstSequence(zone);
+    if (first < least) {
+      renumber(
+          zone, (followsOtherVersions(zone) ? Strand.sequenceInMidStrand(deed) : least) - first);
     }
     return requireNonNull(context.zone(apex));
+  }
+
+  /** Raises all the sequences of a zone that is not listed. */
+  public void renumber(Zone zone, long by) {
+    context.ledger().passTo(zone.apex(), zone.info(), zone.head().at(zone.head().sequence() + by));
+    registry.tenures.unopened.renumber(zone.apex(), by);
+  }
+
+  /** Where the followers of a zone that is not yet listed are to start. */
+  private long firstSequence(Zone zone) {
+    UnopenedZones.Start start = registry.tenures.unopened.start(zone.apex());
+    return start == null ? zone.head().sequence() : start.sequence();
   }
 
   /** Whether the zone goes on in a strand that began with other records. */
@@ -79,6 +95,37 @@ public record Partings(Context context, Registry registry) {
     return before != null
         && before.began() != before.reached()
         && entering(zone).began() == before.began();
+  }
+
+  /**
+   * Keeps the changes of a zone that is handed over before it was ever listed here. They are sent
+   * only once a later holder has published it. Without papers, even its name may be a secret.
+   */
+  public void leaveUnlisted(Zone zone) {
+    Name apex = zone.apex();
+    Feed own = registry.takeOwn();
+    if (registry.tenures.unopened.start(apex) == null
+        || registry.tenures.isAheadOfPapers(apex)
+        || own.followers.of(apex).isEmpty()) {
+      return;
+    }
+    own.followers.set(apex, firstSequence(zone), own.followers.of(apex), entering(zone));
+    own.followers.noteFirstAt(apex, OptionalLong.empty());
+    leave(zone);
+    own.tails.awaitHolder(apex);
+  }
+
+  private void leave(Zone zone) {
+    Name apex = zone.apex();
+    Followers followers = registry.takeOwn().followers;
+    SortedMap<String, Long> holders = registry.holders(apex);
+    long first = followers.first(apex);
+    Strand strand = Strand.leaving(followers.strand(apex), zone.head().digest());
+    followers.set(apex, Cursor.NONE, holders.keySet(), strand);
+    keepTail(zone, first, strand, holders);
+    if (registry.tenures.taker(apex) != null) {
+      new OwnSerials(context.replica(), context.ledger()).expectBack(apex, zone.head());
+    }
   }
 
   /** Call it before our own list takes a change, while the subscribers' places are still known. */
@@ -92,7 +139,7 @@ public record Partings(Context context, Registry registry) {
       if (own.catalog.get(listing.id()) == null
           && !listing.hasMoved()
           && registry.tenures.isAheadOfPapers(listing.apex())) {
-        registry.tenures.unopened.forget(listing.apex());
+
         own.followers.set(listing.apex(), Cursor.NONE, otherIslands());
       }
       Tails.Tail tail = own.tails.all().get(listing.apex());
@@ -113,14 +160,7 @@ public record Partings(Context context, Registry registry) {
       Name apex = own.catalog.require(id).apex();
       Zone zone = own.held(id);
       if (zone != null && context.isHeldByDeed(zone) && !replaced.contains(apex)) {
-        SortedMap<String, Long> holders = registry.holders(apex);
-        long first = own.followers.first(apex);
-        Strand strand = Strand.leaving(own.followers.strand(apex), zone.head().digest());
-        own.followers.set(apex, Cursor.NONE, holders.keySet(), strand);
-        keepTail(zone, first, strand, holders);
-        if (registry.tenures.taker(apex) != null) {
-          new OwnSerials(context.replica(), context.ledger()).expectBack(apex, zone.head());
-        }
+        leave(zone);
       } else if (!own.catalog.require(id).hasMoved()) {
         own.followers.set(apex, Cursor.NONE, own.followers.of(apex));
       }
@@ -144,9 +184,9 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
-  /** Whether a zone that moved away is about to take the place of its mark. */
+  /** Whether a zone that moved away is about to take the place of its mark, or its suffix's. */
   private boolean hasComeBack(Name apex, Tails.Tail tail) {
-    Listing old = registry.takeOwn().catalog.get(apex);
+    Listing old = Deeds.nearest(apex, registry.takeOwn().catalog::get);
     return tail.taker() != null && old != null && old.hasMoved();
   }
 
@@ -200,12 +240,15 @@ public record Partings(Context context, Registry registry) {
           && own.followers.first(apex) == Cursor.NONE
           && !own.followers.of(apex).isEmpty()) {
         Zone zone = requireNonNull(context.zone(apex));
-        own.followers.set(apex, listing.sequence(), own.followers.of(apex), entering(zone));
+        UnopenedZones.Start start = registry.tenures.unopened.start(apex);
+        own.followers.set(apex, firstSequence(zone), own.followers.of(apex), entering(zone));
         own.followers.noteFirstAt(
             apex,
-            SerialGuard.isHeldBack(context.island(), zone)
-                ? OptionalLong.empty()
-                : OptionalLong.of(listing.trueAt(own.heartbeat.time())));
+            start != null
+                ? start.newestAt()
+                : SerialGuard.isHeldBack(context.island(), zone)
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(listing.trueAt(own.heartbeat.time())));
       }
       if (!listing.hasMoved()) {
         registry.tenures.unopened.forget(apex);
@@ -235,9 +278,12 @@ public record Partings(Context context, Registry registry) {
   private Strand entering(Zone zone) {
     Strand before = registry.takeOwn().followers.strand(zone.apex());
     Integer serial = registry.takeOwn().followers.giversSerial(zone.apex());
-    byte[] digest = zone.head().digest();
+    UnopenedZones.Start start = registry.tenures.unopened.start(zone.apex());
+    byte[] digest = start == null ? zone.head().digest() : start.digest();
     if (before != null && serial != null) {
-      byte[] given = new Ledger.Copy(zone, digest).withSerial(serial).digest();
+      List<Step> since = context.ledger().history(zone.apex(), firstSequence(zone), 1);
+      Zone first = since.isEmpty() ? zone : zone.withSoa(since.getFirst().soaBefore());
+      byte[] given = new Ledger.Copy(first, digest).withSerial(serial).digest();
       if (Control.Version.checkOf(given) == before.reached()) {
         return Strand.leaving(before, digest);
       }
@@ -534,6 +580,7 @@ public record Partings(Context context, Registry registry) {
     own.followers.zones().stream()
         .filter(apex -> !isHereOrAwaited(apex))
         .forEach(apex -> own.followers.set(apex, Cursor.NONE, List.of()));
+    registry.tenures.unopened.forgetIf(apex -> !registry.tenures.mayHaveFollowers(apex));
     new HubQuestions(context, registry).giveUpRemovedHubs();
     List.copyOf(own.tails.all().keySet()).stream()
         .filter(this::isSuperseded)

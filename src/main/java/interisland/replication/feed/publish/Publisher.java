@@ -15,6 +15,7 @@ import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
 import interisland.zone.journal.Ledger;
@@ -97,10 +98,12 @@ public final class Publisher {
   }
 
   /** Stamps a transaction. A zone that is not listed gets its stamp with its listing. */
-  public void committed(Feed own, Name apex, Ledger.Owners owners) {
+  public void committed(Feed own, Name apex, Head before, Ledger.Owners owners) {
     tenures.get().reservations.committed(apex, owners);
     Listing listing = own.catalog.get(apex);
-    if (listing != null && !listing.hasMoved() && own.epoch() == context.replica().epoch()) {
+    if (listing == null || listing.hasMoved()) {
+      tenures.get().changedUnlisted(apex, before);
+    } else if (own.epoch() == context.replica().epoch()) {
       Branches.note(own, apex, stamper.next(own));
       if (LocalZones.CATCH_ALLS.contains(apex)) {
         Set<Name> changed = owners.upTo(MAX_CHANGES_READ);

@@ -124,11 +124,16 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
             head);
   }
 
-  /** Call it before a new listing is placed, so that the copy which follows can be taken. */
-  void listed(Name apex) {
+  /**
+   * Call it before a new listing is placed, so that the copy which follows can be taken. A late
+   * list of an earlier holder leaves the replica to {@link #review}, which also asks for that copy.
+   */
+  void listed(Feed lister, Name apex) {
     Zone zone = context.zone(apex);
     Feed feed = zone == null ? null : registry.peek(zone.info().origin());
-    if (feed != null && feed.forks.isParked(apex)) {
+    if (feed != null
+        && feed.forks.isParked(apex)
+        && lister.origin.equals(registry.tenures.deeds().holder(apex))) {
       var _ = settle(feed, apex);
     }
   }

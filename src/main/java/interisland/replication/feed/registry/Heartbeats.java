@@ -304,7 +304,7 @@ public final class Heartbeats {
   }
 
   private void show(Feed feed, List<Listing> added, List<Listing> moved) {
-    added.forEach(listing -> carrying().listed(listing.apex()));
+    added.forEach(listing -> carrying().listed(feed, listing.apex()));
     added.forEach(listing -> replicas.place(feed, listing));
     moved.forEach(listing -> replicas.refresh(feed, listing));
     if (added.stream().anyMatch(feed::declines)) {

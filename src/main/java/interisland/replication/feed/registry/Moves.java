@@ -32,8 +32,11 @@ public final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
   private final NavigableSet<Name> ceded = new TreeSet<>();
 
-  /** The ceded and local zones that were replaced or removed in this log entry. */
-  private final SortedSet<Name> vacated = new TreeSet<>();
+  /**
+   * The ceded and local zones that were replaced or removed. It is stored, as the last steps of a
+   * log entry may leave some for the next.
+   */
+  private final SortedSet<Name> vacated;
 
   private final Context context;
   private final Registry registry;
@@ -43,6 +46,7 @@ public final class Moves {
     this.events = events;
     this.context = context;
     this.registry = registry;
+    vacated = registry.tenures.state.vacated;
     findCeded();
   }
 

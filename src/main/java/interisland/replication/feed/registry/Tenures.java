@@ -18,11 +18,13 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -65,6 +67,10 @@ public final class Tenures {
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     public SortedSet<Name> released = new TreeSet<>();
 
+    /** See {@link Moves}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> vacated = new TreeSet<>();
+
     /** Our outdated zones that are as a deed of ours named them. */
     public SortedSet<Name> handedOver = new TreeSet<>();
 
@@ -83,9 +89,9 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> papersUseless = new TreeSet<>();
 
-    /** When each island's streams last began anew, which drops any long papers in them. */
+    /** When the giver was last asked for each of those papers. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<String, Long> streamsLostAt = new TreeMap<>();
+    public SortedMap<Name, Long> papersAskedAt = new TreeMap<>();
 
     /** The suffixes whose long papers have come, and have yet to be read. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -244,10 +250,7 @@ public final class Tenures {
     state.papersDue.add(suffix);
     state.papersUseless.remove(suffix);
     state.heldBefore.remove(suffix);
-    Deed deed = requireNonNull(deeds.of(suffix));
-    if (state.streamsLostAt.getOrDefault(deed.giver(), -1L) >= deed.generation()) {
-      despairOfPapers(suffix);
-    }
+    state.papersAskedAt.remove(suffix);
     context.editor().snapshot().all().stream()
         .filter(this::isCurrent)
         .forEach(this::noteFirstVersion);
@@ -260,15 +263,28 @@ public final class Tenures {
     }
   }
 
-  /** All that an island had on its way here is lost, as after its restore. */
-  public void streamsLost(String island) {
-    state.streamsLostAt.put(island, context.replica().time());
-    for (Name suffix : state.papersDue) {
-      Deed deed = deeds.of(suffix);
-      if (deed != null && deed.giver().equals(island)) {
-        despairOfPapers(suffix);
-      }
-    }
+  /** A question to this island, or its answer, may have been lost. */
+  public void askAgainForPapers(String island) {
+    state
+        .papersAskedAt
+        .keySet()
+        .removeIf(suffix -> requireNonNull(deeds.of(suffix)).giver().equals(island));
+  }
+
+  /** The deeds whose papers are due, and can still be had from their givers. */
+  public List<Deed> deedsAwaitingPapers() {
+    return state.papersDue.stream()
+        .map(deeds::at)
+        .filter(Objects::nonNull)
+        .filter(this::mayGetPapers)
+        .toList();
+  }
+
+  private boolean mayGetPapers(Deed deed) {
+    return state.papersDue.contains(deed.suffix())
+        && !state.papersUseless.contains(deed.suffix())
+        && !deed.giver().equals(context.island())
+        && registry.topology().isIsland(deed.giver());
   }
 
   /** Whether the papers of the name's deed may be still to come. */
@@ -281,10 +297,10 @@ public final class Tenures {
   public void endWaitForPapers(Name suffix) {
     state.heldBefore.remove(suffix);
     state.papersUseless.remove(suffix);
+    state.papersAskedAt.remove(suffix);
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
       state.addedSoas.keySet().retainAll(state.addedAs.keySet());
-      unopened.forgetIf(apex -> !awaitsPapers(apex) && context.suffixes().isClosed(apex));
     }
   }
 
@@ -306,13 +322,21 @@ public final class Tenures {
     return state.addedAs.containsKey(apex) && !wasHeldBefore(apex);
   }
 
-  /** Whether the suffix is closed only because its papers are on their way. */
-  public boolean isClosedForPapers(Name suffix) {
-    return awaitsPapers(suffix)
-        && !state.papersUseless.contains(requireNonNull(deeds.of(suffix)).suffix())
+  /**
+   * Whether the suffix's next deed must wait for papers, as it could name no version or follower
+   * without them. An operator ends that by opening the suffix, and adding or giving up its zone.
+   */
+  public boolean mustAwaitPapers(Name suffix) {
+    Deed deed = requireNonNull(deeds.of(suffix));
+    return mayGetPapers(deed)
         && !wasHeldBefore(suffix)
-        && !context.suffixes().wasRestored()
-        && context.suffixes().awaitsPublish(suffix);
+        && (context.suffixes().awaitsPublish(suffix) || awaitsUnknownZone(deed.suffix()));
+  }
+
+  /** Whether a zone is awaited here, and no papers have said which version. */
+  public boolean awaitsUnknownZone(Name apex) {
+    Papers.Promise promise = state.awaited.get(apex);
+    return promise != null && promise.isPartOfZoneAt(Deed.NOBODY);
   }
 
   /**
@@ -330,6 +354,15 @@ public final class Tenures {
     int ahead = Serials.of(first) - ceiling.serial();
     int fileAhead = ahead - state.leap;
     return (ahead > 0 && ahead < state.leap / 2) || fileAhead > 0;
+  }
+
+  /** The sequence at which a zone came here ahead of its papers, or the oldest that is kept. */
+  public long addedAt(Name apex) {
+    Rr first = firstSoa(apex);
+    long oldest = context.ledger().oldestSequence(apex);
+    return first == null
+        ? oldest
+        : context.ledger().sequenceOf(apex, Serials.of(first)).orElse(oldest);
   }
 
   private @Nullable Rr firstSoa(Name apex) {
@@ -385,12 +418,23 @@ public final class Tenures {
       ByteWriter soa = new ByteWriter();
       requireNonNull(zone.soa()).write(soa);
       state.addedSoas.put(apex, soa.toBytes());
-      if (context.suffixes().isClosed(apex)
-          && !registry.isHidden(apex)
-          && !context.suffixes().wasRestored()) {
-        unopened.add(zone, context.replica().time());
-      }
     }
+  }
+
+  /** A zone that is not listed has moved on from this head. */
+  public void changedUnlisted(Name apex, Head before) {
+    Zone zone = context.zone(apex);
+    if (zone != null
+        && unopened.start(apex) == null
+        && mayHaveFollowers(apex)
+        && isCurrent(zone)
+        && !registry.isHidden(apex)) {
+      unopened.add(apex, before, UnopenedZones.timeOf(context, zone));
+    }
+  }
+
+  public boolean mayHaveFollowers(Name apex) {
+    return isAheadOfPapers(apex) || !registry.takeOwn().followers.of(apex).isEmpty();
   }
 
   private void forgetFirstVersion(Name apex) {
@@ -485,7 +529,7 @@ public final class Tenures {
    */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     Papers.Promise promised = state.awaited.get(apex);
-    if (promised != null && promised.isPartOfZoneAt(Deed.NOBODY) && !force) {
+    if (awaitsUnknownZone(apex) && !force) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("this island was not told the last version of %s, so it cannot check this file."

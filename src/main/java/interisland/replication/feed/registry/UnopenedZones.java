@@ -1,19 +1,31 @@
 package interisland.replication.feed.registry;
 
 import interisland.dns.Name;
+import interisland.origin.serial.OwnSerials;
+import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.wire.Context;
+import interisland.zone.Head;
 import interisland.zone.Zone;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The zones that were added while their suffix was closed for want of its papers, and have been
- * neither listed nor hidden. If the papers open the suffix, the followers start from the version
- * that was added. An operator who opens it publishes only the present one. The state loop owns it.
+ * The zones that have come here and have changed before they could be listed, as under a closed
+ * suffix. Their followers start from the version before those changes, unless the zone is hidden
+ * first. The state loop owns it.
  */
 public final class UnopenedZones {
-  /** The version that was added. */
-  public record Start(long sequence, byte[] digest, long time) {}
+  private static final long NEVER = -1;
+
+  /** The version before the first change, and when it was the newest. */
+  public record Start(long sequence, byte[] digest, long time) {
+    /** It is empty if the version must not be shown. */
+    public OptionalLong newestAt() {
+      return time == NEVER ? OptionalLong.empty() : OptionalLong.of(time);
+    }
+  }
 
   private final SortedMap<Name, Start> starts;
 
@@ -21,12 +33,20 @@ public final class UnopenedZones {
     this.starts = starts;
   }
 
-  void add(Zone zone, long time) {
-    starts.put(zone.apex(), new Start(zone.head().sequence(), zone.head().digest(), time));
+  static long timeOf(Context context, Zone zone) {
+    long now = context.replica().time();
+    if (SerialGuard.isHeldBack(context.island(), zone)) {
+      return NEVER;
+    }
+    return OwnSerials.isFollowed(zone) ? zone.info().credibleAt(now) : now;
   }
 
-  public void renumber(Name apex, long sequence) {
-    starts.computeIfPresent(apex, (_, old) -> new Start(sequence, old.digest, old.time));
+  void add(Name apex, Head first, long time) {
+    starts.put(apex, new Start(first.sequence(), first.digest(), time));
+  }
+
+  public void renumber(Name apex, long by) {
+    starts.computeIfPresent(apex, (_, old) -> new Start(old.sequence + by, old.digest, old.time));
   }
 
   public @Nullable Start start(Name apex) {
@@ -43,7 +63,7 @@ public final class UnopenedZones {
     starts.remove(apex);
   }
 
-  void forgetIf(Predicate<Name> chosen) {
+  public void forgetIf(Predicate<Name> chosen) {
     starts.keySet().stream().filter(chosen).toList().forEach(this::forget);
   }
 }

@@ -177,6 +177,9 @@ public final class FeedRow {
   @JsonInclude(NON_EMPTY)
   SortedMap<Name, Listing> draining = new TreeMap<>();
 
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Name, Forks.Stop> stoppedTails = new TreeMap<>();
+
   @JsonInclude(NON_NULL)
   Inquiries.@Nullable Question tailsAsked;
 

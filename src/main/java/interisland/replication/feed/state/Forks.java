@@ -5,6 +5,8 @@ import interisland.replication.feed.wire.Listing;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Forks {
+
+  /**
+   * Why a draining replica cannot take its next transaction, and the room that one name then had.
+   */
+  public record Stop(String reason, long roomBytes) {}
 
   private final FeedRow row;
 
@@ -99,7 +106,24 @@ public final class Forks {
    * removed.
    */
   public @Nullable Listing endDraining(Name apex) {
+    row.stoppedTails.remove(apex);
     return row.draining.remove(apex);
+  }
+
+  /** The draining replicas that have stopped. It is a live view, only for reading. */
+  public SortedMap<Name, Stop> stopped() {
+    return Collections.unmodifiableSortedMap(row.stoppedTails);
+  }
+
+  public void stop(Name apex, Stop stop) {
+    row.stoppedTails.put(apex, stop);
+  }
+
+  /** Lets the chosen replicas drain again, and returns whether any had stopped. */
+  public boolean retryIf(BiPredicate<Name, Stop> chosen) {
+    return row.stoppedTails
+        .entrySet()
+        .removeIf(each -> chosen.test(each.getKey(), each.getValue()));
   }
 
   public boolean isWithdrawn(Name apex) {
@@ -146,6 +170,7 @@ public final class Forks {
     row.forkedPartials.remove(apex);
     row.doubted.remove(apex);
     row.draining.remove(apex);
+    row.stoppedTails.remove(apex);
     row.withdrawn.remove(apex);
     row.carried.remove(apex);
   }

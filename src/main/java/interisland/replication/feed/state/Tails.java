@@ -85,10 +85,14 @@ public final class Tails {
     SortedMap<String, Sent> islands = requireNonNull(row.tails.get(apex)).islands();
     islands.keySet().forEach(island -> endSending(apex, island));
     islands.replaceAll((_, _) -> Sent.UNASKED);
+    awaitHolder(apex);
+  }
+
+  public void awaitHolder(Name apex) {
     row.tailsAwaitingHolder.add(apex);
   }
 
-  /** Whether this island was restored, and has not seen the zone published since. */
+  /** Whether the zone must first be seen published, as after a restore of this island. */
   public boolean awaitsHolder(Name apex) {
     return row.tailsAwaitingHolder.contains(apex);
   }

@@ -13,6 +13,7 @@ import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.registry.Carrying;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
+import interisland.replication.feed.state.Forks;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
@@ -42,6 +43,9 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
 
   /** At the end of a log entry, asks for the tails of the draining replicas. */
   public void ask(Feed feed) {
+    if (feed.forks.retryIf((_, stop) -> stop.roomBytes() < context.ledger().nameRoom().bytes())) {
+      feed.inquiries.resetTails();
+    }
     if (feed.forks.draining().isEmpty()
         || feed.incoming.isUnderWay()
         || !registry.topology().isIsland(feed.origin)
@@ -51,7 +55,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     List<Control.Place> places = new ArrayList<>();
     for (Name apex : List.copyOf(feed.forks.draining())) {
       Zone zone = draining(feed, apex);
-      if (zone != null) {
+      if (zone != null && !feed.forks.stopped().containsKey(apex)) {
         places.add(Control.Place.inTail(apex, zone.head().sequence()));
       }
     }
@@ -96,7 +100,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     if (before != null && !before.head().equals(zone.head())) {
       var _ = takeUp(zone, before);
     }
-    if (apply(part)) {
+    if (apply(feed, part)) {
       return;
     }
     if (passedOn || last.shape().epoch() != feed.epoch()) {
@@ -165,8 +169,11 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     return message;
   }
 
-  /** Returns false if the part does not fit the replica, which is then of another history. */
-  private boolean apply(TailPart part) {
+  /**
+   * Returns false if the part does not follow the replica, which is then of another history. One
+   * that this island has no room for stops the replica where it is.
+   */
+  private boolean apply(Feed feed, TailPart part) {
     context.transport().spend(Transport.WORK_A_COMMAND);
     Ledger ledger = context.ledger();
     Draft draft = ledger.draftForPart(part.apex(), part.pieces());
@@ -180,8 +187,16 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       } else {
         draft.applyEncoded(encoded, part.transactions());
       }
-    } catch (MalformedException | Refusal _) {
+    } catch (MalformedException _) {
       return false;
+    } catch (Refusal refusal) {
+      boolean lacksRoom = refusal.reason() == Refusal.Reason.TOO_LARGE;
+      if (lacksRoom) {
+        feed.forks.stop(
+            part.apex(),
+            new Forks.Stop(String.valueOf(refusal.getMessage()), ledger.nameRoom().bytes()));
+      }
+      return lacksRoom;
     }
     if (part.transactions() == 0) {
       ledger.stage(draft);
@@ -192,6 +207,17 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
       ledger.commit(draft);
     }
     return fits;
+  }
+
+  /** Asks again for a tail at which a replica has stopped, and returns whether there was one. */
+  public boolean retry(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.take(zone.info().origin());
+    if (feed == null || !feed.forks.retryIf((each, _) -> each.equals(apex))) {
+      return false;
+    }
+    feed.inquiries.resetTails();
+    return true;
   }
 
   /** Gives up these zones' draining and parked replicas, and returns whether there were any. */

@@ -55,6 +55,8 @@ public record Control(String origin, long session, Body body) {
   private static final int ASK_NEEDED = 56;
   private static final int NEEDED = 57;
   private static final int PAPERS_PART = 70;
+  private static final int ASK_PAPERS = 71;
+  private static final int NO_PAPERS = 72;
 
   public sealed interface Body {}
 
@@ -193,7 +195,13 @@ public record Control(String origin, long session, Body body) {
    */
   public record Needed(long deeds, @Nullable Lack lack) implements Body {}
 
-  /** From a suffix's giver, in no session: part of the sealed papers that its deed abridged. */
+  /** To a suffix's giver, in no session: the deed has come without its whole papers. */
+  public record AskPapers(Name suffix, long generation) implements Body {}
+
+  /** The answer to an {@link AskPapers}, if the giver has lost them. */
+  public record NoPapers(Name suffix, long generation) implements Body {}
+
+  /** From a suffix's giver, in no session: part of a deed's sealed papers. */
   public record PapersPart(Name suffix, long generation, int index, int count, byte[] bytes)
       implements Body {}
 
@@ -390,6 +398,10 @@ public record Control(String origin, long session, Body body) {
               .varint(part.index())
               .varint(part.count())
               .sized(part.bytes());
+      case AskPapers asked ->
+          table.u8(ASK_PAPERS).sized(asked.suffix().wire()).varint(asked.generation());
+      case NoPapers lost ->
+          table.u8(NO_PAPERS).sized(lost.suffix().wire()).varint(lost.generation());
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -487,6 +499,8 @@ public record Control(String origin, long session, Body body) {
               in.count(MAX_PAPERS_PARTS),
               in.count(MAX_PAPERS_PARTS),
               in.sized());
+      case ASK_PAPERS -> new AskPapers(Name.fromWire(in.sized()), in.varint());
+      case NO_PAPERS -> new NoPapers(Name.fromWire(in.sized()), in.varint());
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();

@@ -44,6 +44,7 @@ public enum FeedTable {
   UNTOLD_ENDS(86),
   DISMISSALS(87),
   LONG_PAPERS(88),
+  GIVEN_PAPERS(89),
   REPLY_TIMES(90),
   NAME_ROOM(97),
   TAIL_STEPS(Keyspace.FILED + 21),
