@@ -23,7 +23,7 @@ final class Convergence {
   private static final long POLL_MS = 500;
 
   /** Alarms that are meant to outlast their cause. */
-  private static final Set<String> LINGERING = Set.of("bad-bundles");
+  private static final Set<String> LINGERING = Set.of("bad-bundles", "serials-skipped");
 
   private final Trial trial;
   private final World world;

@@ -2,17 +2,21 @@ package interisland.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.base.health.AlarmKind;
+import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.Serials;
 import interisland.dns.ZonePattern;
 import interisland.federation.Deed;
 import interisland.node.gateway.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,6 +55,7 @@ final class MovedSerials {
     this.zones = zones;
     this.apex = apex;
     zones.world.outside.repeat(20, this::look);
+    zones.world.outside.repeat(900, () -> zones.world.sites().forEach(this::answerAlarms));
   }
 
   /** An operator has given an order that may skip serials. */
@@ -152,6 +157,22 @@ final class MovedSerials {
       }
       if (machine.site.equals(zones.world.sites().getFirst())) {
         zones.world.sites().forEach(giver -> judgeRemoval(machine, deed, giver));
+      }
+    }
+  }
+
+  /** An island may refuse or report a gap only if history was lost. Its operator then skips it. */
+  private void answerAlarms(Site site) {
+    Machine leader = site.leader().filter(Machine::serves).orElse(null);
+    for (Alarms.Alarm alarm : leader == null ? List.<Alarms.Alarm>of() : leader.alarms().active()) {
+      if (alarm.cause().contains(apex + " from serial")) {
+        zones.referee.require(
+            orders > 0 || restored.contains(site),
+            Invariant.P4_EVERY_SERIAL_IN_ORDER,
+            () -> leader + " raised " + alarm);
+        if (alarm.kind().equals(AlarmKind.ZONE_STOPPED.toString())) {
+          zones.order(leader, new FeedCommand.Refill(apex), () -> {});
+        }
       }
     }
   }

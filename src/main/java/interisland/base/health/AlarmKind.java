@@ -203,6 +203,9 @@ public enum AlarmKind {
       "A zone's serial is near [its ceiling](../guide/runbooks.md#serials), past which"
           + " updates are refused",
       "Take a backup with `--supersede`"),
+  SERIALS_SKIPPED(
+      "Within the last day, a full copy took the place of serials, and no order is known to explain it",
+      "The zone is current. Upgrade the islands that have had it"),
   SHORT_OF_CPU(
       "A gateway's threads have often had to wait for a core for 15 s",
       "Raise its CPU quota, or move other work off its machine",
@@ -271,8 +274,7 @@ public enum AlarmKind {
       "[Finish the move](../guide/moving.md). If the suffix has come back, `zone remove`"
           + " this copy and `zone add` the other island's export"),
   ZONE_STOPPED(
-      "A zone's next transaction has failed three times, so it [is tried again only now and"
-          + " then](../design/feeds.md#a-zone-that-stops)",
+      "A zone [cannot take its next transaction](../design/feeds.md#a-zone-that-stops), or its copy would skip serials",
       "`refill --retry ZONE` tries at once, and `refill ZONE` skips the serials"),
   ZONE_UNSOUND(
       "A zone [does not fit its digest](../design/cluster.md#comparing-states)",

@@ -13,6 +13,7 @@ import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.registry.Heartbeats;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.subscribe.FeedReceiver;
@@ -254,6 +255,7 @@ final class FeedFounding {
     registry.settings.hidesHeard.clear();
     registry.settings.witnessesAsked.clear();
     registry.tenures.state.papersAskedAt.clear();
+    new LastApplied(context, registry).waiveAll(_ -> true);
     for (Feed feed : registry.takeAll()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

@@ -7,10 +7,12 @@ import interisland.federation.Party;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.EndedSessions;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.subscribe.TailReceiver;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.List;
@@ -70,6 +72,11 @@ final class FeedOrders {
     var _ =
         giveUpTails(
             apex -> ZonePattern.anyMatches(patterns, apex) && !ZonePattern.anyMatches(after, apex));
+    marks().forgetUnwanted();
+  }
+
+  private LastApplied marks() {
+    return new LastApplied(context, registry.get());
   }
 
   private boolean giveUpTails(Predicate<Name> chosen) {
@@ -119,10 +126,25 @@ final class FeedOrders {
           Refusal.Reason.NOT_FOUND,
           island + " takes no feed from this island: dismiss it at its upstream");
     }
+    if (awaited) {
+      tellDismissed(island, context.island());
+    }
     for (Feed feed : feeds) {
+      tellDismissed(island, feed.origin);
+      registry
+          .get()
+          .topology()
+          .behind(feed.origin, island)
+          .forEach(each -> tellDismissed(each, feed.origin));
       new EndedSessions(context, registry.get())
           .dismiss(feed, Objects.requireNonNull(feed.subscribers.get(island)));
       registry.get().changed(feed.origin);
+    }
+  }
+
+  private void tellDismissed(String island, String origin) {
+    if (registry.get().topology().isIsland(island) && !island.equals(context.island())) {
+      context.send(island, new Control(origin, 0, new Control.Dismissed()));
     }
   }
 
@@ -132,6 +154,7 @@ final class FeedOrders {
       adoption.requireAsListed(listed);
     }
     adoption.keepReplicas();
+    marks().waiveAll(origin::equals);
     Feed feed = registry.get().follow(origin);
     feed.replacedNames.clearForks();
     var _ = feed.replacedNames.settle(version -> feed.forks.hasNumber(version.id()));
@@ -152,7 +175,8 @@ final class FeedOrders {
   }
 
   void refill(Name apex) {
-    if (giveUpTails(apex::equals) || takeCopyThatWasPutOff(apex)) {
+    if (giveUpTails(apex::equals) || takeCopyThatWasPutOff(apex) || marks().askAgain(apex)) {
+      var _ = marks().waive(apex);
       return;
     }
     Held held = held(apex);
@@ -180,7 +204,7 @@ final class FeedOrders {
   }
 
   void retry(Name apex) {
-    if (new TailReceiver(context, registry.get(), replicas).retry(apex)) {
+    if (new TailReceiver(context, registry.get(), replicas).retry(apex) || marks().askAgain(apex)) {
       return;
     }
     Held held = held(apex);

@@ -16,6 +16,7 @@ import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.UnopenedZones;
 import interisland.replication.feed.state.Forks;
+import interisland.replication.feed.state.Gaps;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -43,6 +44,9 @@ final class Inspector {
 
   /** A planned round trip that takes longer than this crosses a blackout. */
   private static final long BLACKOUT_MS = 3_600_000;
+
+  private static final long SKIP_ALARM_MS = 86_400_000;
+  private static final long SKIP_ALARM_REAL_MS = 60_000;
 
   private record Key(AlarmKind kind, String subject) {}
 
@@ -255,6 +259,7 @@ final class Inspector {
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }
+      checkGaps(feed, now);
       checkStopped(feed, now);
       feed.ownList.outrunBy().forEach(island -> Serving.raiseRolledBack(context, island));
       if (!feed.own && feed.recovery.isUnderWay() && feed.listed() && holdsNames(feed, measure)) {
@@ -310,6 +315,26 @@ final class Inspector {
       }
     }
     return false;
+  }
+
+  private void checkGaps(Feed feed, Map<Key, String> alarms) {
+    Gaps.Gap taken = feed.gaps.lastTaken();
+    if (taken != null
+        && context.since(taken.at()) < context.atLeast(SKIP_ALARM_MS, SKIP_ALARM_REAL_MS)) {
+      alarms.put(
+          new Key(AlarmKind.SERIALS_SKIPPED, feed.origin),
+          "a full copy took %s, and no order is known to have made that gap. An island that had the zone runs an older version, lost its papers or was removed"
+              .formatted(taken));
+    }
+    SortedMap<Long, Gaps.Gap> refused = feed.gaps.refused();
+    if (!refused.isEmpty()) {
+      Gaps.Gap first = refused.firstEntry().getValue();
+      alarms.put(
+          new Key(AlarmKind.ZONE_STOPPED, feed.origin),
+          ("the full copies of %d zone(s) are refused, as they would skip serials with no order. One would take %s."
+                  + " They are served as they are, or name by name. To skip those serials, run `interisland refill %s`")
+              .formatted(refused.size(), first, first.apex()));
+    }
   }
 
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
@@ -374,7 +399,8 @@ final class Inspector {
                         apex -> feed.forks.isParked(apex) || feed.forks.stopped().containsKey(apex))
                 || !feed.forks.doubted().isEmpty()
                 || feed.forks.draining().size() > feed.forks.stopped().size()
-                || origin(feed, topology).zonesBehind() > feed.stopped().size());
+                || origin(feed, topology).zonesBehind()
+                    > feed.stopped().size() + feed.gaps.refused().size());
     if (waits) {
       stalls.waiting(
           feed.origin,

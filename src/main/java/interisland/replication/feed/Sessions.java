@@ -14,6 +14,7 @@ import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Retirement;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.EndedSessions;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
@@ -256,6 +257,7 @@ final class Sessions implements Transport.Reader {
       case Control.AskPapers question ->
           new MissingPapers(context, registry.get()).answer(from, question);
       case Control.NoPapers answer -> new MissingPapers(context, registry.get()).hear(from, answer);
+      case Control.Dismissed _ -> new LastApplied(context, registry.get()).waiveAll(origin::equals);
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->
@@ -328,6 +330,7 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      new LastApplied(context, registry.get()).waiveAll(_ -> true);
       registry.get().tenures.rebuilt(Leaps.REBUILT);
       context.directory().restored();
       settings.restoredAt = context.replica().time();

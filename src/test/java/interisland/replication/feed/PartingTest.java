@@ -16,6 +16,7 @@ import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedAt;
 import interisland.replication.feed.wire.TailPart;
 import interisland.zone.Head;
 import interisland.zone.Zone;
@@ -407,7 +408,8 @@ class PartingTest extends AbsentSubscriber {
             .toList();
 
     byte[] papers =
-        new Papers(false, List.of(), List.of(), FollowerTable.of(zones), null, null, false, null)
+        new Papers(
+                false, List.of(), List.of(), FollowerTable.of(zones), null, null, false, null, null)
             .toBytes();
 
     assertThat(papers).hasSizeLessThanOrEqualTo(Directory.MAX_PAPERS_BYTES);
@@ -650,7 +652,8 @@ class PartingTest extends AbsentSubscriber {
             List.of(new ZoneSettings(APEX, 8000, true, true)),
             List.of(APEX),
             true,
-            1_000_000L);
+            1_000_000L,
+            List.of(ListedAt.UNKNOWN));
 
     assertThat(Cbor.decode(Cbor.encode(later), EarlierPapers.class)).isEqualTo(earlier);
     assertThat(Cbor.decode(Cbor.encode(earlier), Papers.class))

@@ -15,6 +15,7 @@ import interisland.replication.feed.state.FeedRow;
 import interisland.replication.feed.state.Followers;
 import interisland.replication.feed.state.Forks;
 import interisland.replication.feed.state.FormerSessions;
+import interisland.replication.feed.state.Gaps;
 import interisland.replication.feed.state.Givers;
 import interisland.replication.feed.state.IncomingList;
 import interisland.replication.feed.state.Inquiries;
@@ -87,6 +88,7 @@ public final class Feed {
   public final ReplacedNames replacedNames;
   public final Refills refills;
   public final Failures failures;
+  public final Gaps gaps;
   public final EpochOffer offer;
   public final Recovery recovery;
   public final OriginKeys keys;
@@ -154,6 +156,7 @@ public final class Feed {
     replacedNames = new ReplacedNames(row);
     refills = new Refills(row);
     failures = new Failures(row);
+    gaps = new Gaps(row);
     offer = new EpochOffer(row);
     recovery = new Recovery(row);
     keys = new OriginKeys(row);
@@ -322,12 +325,14 @@ public final class Feed {
 
   /**
    * Whether we want a listed zone whole, but {@link #takes} refuses it as another origin's or as
-   * forked, or its copy is put off.
+   * forked, or its copy is put off or refused.
    */
   public boolean declines(Listing listing) {
     return listing.shape().whole()
         && wants(listing.apex())
-        && (!takes(listing.apex()) || comparisons.isPutOff(listing.id()));
+        && (!takes(listing.apex())
+            || comparisons.isPutOff(listing.id())
+            || gaps.isRefused(listing.id()));
   }
 
   /** Whether the zone is one that this origin may speak for, and that we want whole. */

@@ -181,7 +181,10 @@ public record Giving(Context context, Registry registry) {
         settings(goes),
         promises.keySet().stream().filter(this::isOverlapped).toList(),
         false,
-        leap);
+        leap,
+        apexes.stream()
+            .map(apex -> registry.tenures.breaks.toHandOver(registry.takeOwn(), apex.name(), held))
+            .toList());
   }
 
   /**

@@ -16,6 +16,7 @@ import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.publish.Hiding;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
+import interisland.replication.feed.registry.Breaks;
 import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
@@ -27,6 +28,7 @@ import interisland.replication.feed.state.Tails;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.ListedAt;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
 import java.util.HashMap;
@@ -148,6 +150,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
                       ? new Papers.Apex(apex.name(), null, apex.ceiling())
                       : apex)
           .forEach(apex -> await(apex, settings.get(apex.name()), unchecked));
+      inheritBreaks(deed, papers, gained);
       FollowerTable named = papers.followed();
       List<FollowerTable.Followed> followed = named == null ? List.of() : named.all();
       dropUnnamedFollowers(deed, followed);
@@ -167,6 +170,25 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
       }
       if (old != null && (!deed.giver().equals(Deed.NOBODY) || isFromLivingIsland(old))) {
         await(Papers.unknown(suffix).apexes().getFirst(), null, false);
+      }
+    }
+  }
+
+  /** Late papers leave alone a break that an order has made here meanwhile. */
+  private void inheritBreaks(Deed deed, Papers papers, boolean gained) {
+    Breaks breaks = registry.tenures.breaks;
+    for (int i = 0; i < papers.apexes().size(); i++) {
+      Papers.Apex apex = papers.apexes().get(i);
+      Name name = apex.name();
+      if (!deed.equals(registry.topology().deeds().of(name))) {
+        continue;
+      }
+      if (apex.promise() == null || apex.promise().isAny()) {
+        breaks.ordered(name);
+      } else if (gained
+          || registry.tenures.awaited().containsKey(name)
+          || breaks.inherited(name) != null) {
+        breaks.inherit(name, papers.lastBreak(i));
       }
     }
   }
@@ -380,6 +402,9 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
             || registry.tenures.wasAddedAs(zone, promise, apex.ceiling()))
         && !serials.isBelowFloor(zone)) {
       // The island has this very version, as when a move is called off.
+      if (context.suffixes().isOutdated(name) && registry.tenures.breaks.inherited(name) == null) {
+        registry.tenures.breaks.inherit(name, ListedAt.UNKNOWN);
+      }
       context.suffixes().current(name);
       registry.tenures.forgetHandOver(name);
       if (settings != null) {

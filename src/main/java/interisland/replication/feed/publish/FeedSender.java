@@ -15,12 +15,14 @@ import interisland.replication.feed.model.Pipeline;
 import interisland.replication.feed.model.PlannedMessage;
 import interisland.replication.feed.model.Seals;
 import interisland.replication.feed.model.Turnstile;
+import interisland.replication.feed.registry.Breaks;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.FeedMessage;
+import interisland.replication.feed.wire.ListedAt;
 import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Resumptions;
@@ -644,18 +646,23 @@ public final class FeedSender {
     return new Pipeline.Plan(SessionStream.BULK, feed.heartbeat.version(), moves, bytes, null);
   }
 
-  private static Pipeline.Plan copyEnds(
+  private Pipeline.Plan copyEnds(
       Feed feed,
       SessionStream lane,
       List<FeedCommand.Move> moves,
       long bytes,
       Proofs<FeedMessage.CopyEnd> proofs) {
+    SortedMap<Long, ListedAt> breaks =
+        feed.own
+            ? new Breaks(context.store())
+                .of(feed, moves.stream().map(FeedCommand.Move::id).toList())
+            : null;
     return new Pipeline.Plan(
         lane,
         feed.heartbeat.version(),
         moves,
         bytes,
-        () -> new FeedMessage.CopyEnds(proofs.narrow()));
+        () -> new FeedMessage.CopyEnds(proofs.narrow(), breaks));
   }
 
   /** Whether a copy that is still being made has a stored part that is yet to be sent. */

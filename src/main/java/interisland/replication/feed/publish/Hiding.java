@@ -61,12 +61,16 @@ public final class Hiding {
           delisted.add(listing.id());
         }
         registry.get().tenures.unopened.forget(apex);
+        registry.get().tenures.breaks.ordered(apex);
         follow(apex);
       }
     }
     Tenures tenures = registry.get().tenures;
     if (!tenures.awaited().isEmpty()) {
-      tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).forEach(this::follow);
+      List<Name> affected =
+          tenures.awaited().keySet().stream().filter(apex -> differs(old, apex)).toList();
+      affected.forEach(tenures.breaks::ordered);
+      affected.forEach(this::follow);
       tenures.changed();
     }
 

@@ -293,6 +293,12 @@ public final class Heartbeats {
     }
     if (successor == null) {
       remnants.leave(feed, old, newEpoch);
+      LastApplied.Mark mark = replicas.marks().of(apex);
+      if (mark != null
+          && mark.listed().since() == replicas.marks().present(feed, apex).since()
+          && replicas.isEntitled(feed, apex)) {
+        replicas.marks().forget(apex); // it was removed or hidden
+      }
     }
     return context.zone(apex) == null;
   }

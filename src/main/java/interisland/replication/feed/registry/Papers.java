@@ -11,6 +11,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.directory.Directory;
 import interisland.federation.Deed;
 import interisland.origin.serial.Ceiling;
+import interisland.replication.feed.wire.ListedAt;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.Arrays;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param abridged whether they were too long for the deed, so that the whole papers follow
  * @param leap how far a zone with no ceiling here must leap, as the suffix was once taken from a
  *     removed island. The papers of 0.6 give null
+ * @param breaks the last of each apex's {@link Breaks}, in their order. Abridged papers, and those
+ *     of 0.7, give null
  */
 public record Papers(
     boolean closed,
@@ -40,7 +43,8 @@ public record Papers(
     @Nullable List<ZoneSettings> settings,
     @Nullable List<Name> overlapped,
     boolean abridged,
-    @Nullable Long leap) {
+    @Nullable Long leap,
+    @Nullable List<ListedAt> breaks) {
   private static final int DIGEST_BYTES = 16;
   private static final int LEAST_BYTES = 1024;
   private static final int LONG_PADDING = 1 << 20;
@@ -84,7 +88,7 @@ public record Papers(
   public record Apex(Name name, @Nullable Promise promise, @Nullable Ceiling ceiling) {}
 
   public Papers(boolean closed, List<ZonePattern> hidden, List<Apex> apexes) {
-    this(closed, hidden, apexes, null, null, null, false, null);
+    this(closed, hidden, apexes, null, null, null, false, null, null);
   }
 
   /** For a suffix whose zones are not known: its names miss until the operator has seen to them. */
@@ -99,6 +103,11 @@ public record Papers(
         .findFirst()
         .map(Apex::ceiling)
         .orElse(null);
+  }
+
+  /** The last break of the apex with this index. */
+  public ListedAt lastBreak(int index) {
+    return breaks == null || index >= breaks.size() ? ListedAt.UNKNOWN : breaks.get(index);
   }
 
   /** Whether a whole zone has more at or below an apex than a delegation. */
@@ -132,11 +141,12 @@ public record Papers(
                 settings,
                 overlapped,
                 true,
-                leap),
-            new Papers(closed, hidden, apexes, null, settings, overlapped, true, leap),
-            new Papers(closed, hidden, apexes, null, null, null, true, leap),
+                leap,
+                null),
+            new Papers(closed, hidden, apexes, null, settings, overlapped, true, leap, null),
+            new Papers(closed, hidden, apexes, null, null, null, true, leap, null),
             new Papers(
-                unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true, leap))
+                unknown.closed, unknown.hidden, unknown.apexes, null, null, null, true, leap, null))
         .map(Papers::toBytes)
         .filter(bytes -> bytes.length <= Directory.MAX_PAPERS_BYTES)
         .findFirst()

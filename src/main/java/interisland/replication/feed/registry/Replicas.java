@@ -28,13 +28,13 @@ import java.util.function.Supplier;
 public final class Replicas {
   private final Context context;
   private final Floors floors;
-  private final Supplier<Claims> claims;
+  private final Supplier<Registry> registry;
   private final FeedEvents events;
 
-  public Replicas(Context context, Supplier<Claims> claims, FeedEvents events) {
+  public Replicas(Context context, Supplier<Registry> registry, FeedEvents events) {
     this.context = context;
     floors = new Floors(context.store());
-    this.claims = claims;
+    this.registry = registry;
     this.events = events;
   }
 
@@ -138,7 +138,7 @@ public final class Replicas {
 
   /** Whether an origin may have a zone at this apex. */
   boolean isEntitled(Feed feed, Name apex) {
-    return claims.get().speaksFor(feed, apex) && !apex.equals(Overrides.APEX);
+    return registry.get().claims.speaksFor(feed, apex) && !apex.equals(Overrides.APEX);
   }
 
   public void place(Feed feed, Listing listing) {
@@ -148,11 +148,11 @@ public final class Replicas {
     if (itsOwn && feed.forks.isParked(apex)) {
       return;
     }
-    if (itsOwn && !isEntitled(feed, apex) && claims.get().keeps(zone)) {
+    if (itsOwn && !isEntitled(feed, apex) && registry.get().claims.keeps(zone)) {
       withdraw(feed, apex);
     } else if (!isEntitled(feed, apex)
         || (zone != null && zone.info().origin().equals(context.island()))
-        || (!itsOwn && claims.get().isTaken(zone))) {
+        || (!itsOwn && registry.get().claims.isTaken(zone))) {
       letGo(feed, listing);
       remove(feed, apex);
     } else if (zone == null || !itsOwn) {
@@ -260,6 +260,7 @@ public final class Replicas {
   private void empty(Feed feed, Listing listing, long sequence) {
     Zone zone = context.zone(listing.apex());
     if (zone != null && zone.whole()) {
+      marks().note(listing.apex());
       context.ledger().remove(listing.apex());
     }
     feed.forks.replicaGone(listing.apex());
@@ -314,10 +315,11 @@ public final class Replicas {
     boolean withdrawn = feed.forks.isWithdrawn(apex);
     feed.forks.replicaGone(apex);
     if (withdrawn && !isEntitled(feed, apex)) {
-      claims.get().reassignSoon(); // another origin may be waiting for its place
+      registry.get().claims.reassignSoon(); // another origin may be waiting for its place
     }
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {
+      marks().note(apex);
       if (!forked) {
         floors.raise(zone);
       }
@@ -328,7 +330,7 @@ public final class Replicas {
       } else {
         context.editor().remove(apex);
       }
-      claims.get().replicaGone(apex);
+      registry.get().claims.replicaGone(apex);
       events.zoneChanged(apex);
     }
   }
@@ -338,6 +340,7 @@ public final class Replicas {
     long id = listing.id();
     Holding holding = feed.holdings.remove(id);
     if (holding != null) {
+      marks().note(listing.apex());
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
       stopClock(feed, listing.apex());
       Zone zone = context.zone(listing.apex());
@@ -354,6 +357,11 @@ public final class Replicas {
     feed.refills.end(id);
     feed.forks.removeNumber(id);
     feed.failures.forget(id);
+    var _ = feed.gaps.endRefusal(id);
+  }
+
+  LastApplied marks() {
+    return new LastApplied(context, registry.get());
   }
 
   /** Keeps later heartbeats and replies from vouching for a zone. */
@@ -400,6 +408,8 @@ public final class Replicas {
     feed.refills.end(id);
     feed.failures.forget(id);
     feed.forks.endCarrying(listing.apex());
+    marks().forget(listing.apex());
+    var _ = feed.gaps.endRefusal(id);
     feed.forks.removeNumber(id);
     feed.touched.add(id);
     refresh(feed, listing);

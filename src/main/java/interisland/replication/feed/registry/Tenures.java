@@ -18,6 +18,7 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedAt;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
@@ -134,6 +135,7 @@ public final class Tenures {
 
   public final State state;
   public final UnopenedZones unopened;
+  public final Breaks breaks;
   public final Caveats caveats;
   public final Reservations reservations;
   private final Context context;
@@ -146,6 +148,7 @@ public final class Tenures {
     this.registry = registry;
     this.state = state;
     unopened = new UnopenedZones(state.unopened);
+    breaks = new Breaks(context.store());
     caveats = new Caveats(context, registry);
     reservations = new Reservations(context, this);
     byte[] saved = context.store().get(DEEDS);
@@ -165,6 +168,9 @@ public final class Tenures {
   @SuppressWarnings("ReferenceEquality") // comparing all deeds on every log entry would be slow
   public boolean adopt(Deeds latest) {
     boolean differs = !founded || (latest != deeds && !latest.all().equals(deeds.all()));
+    if (differs) {
+      new LastApplied(context, registry).beforeDeeds(latest);
+    }
     deeds = latest;
     if (differs) {
       founded = true;
@@ -308,6 +314,7 @@ public final class Tenures {
   public void rebuilt(int leap) {
     state.heldBefore.addAll(state.papersDue);
     state.leap = leap;
+    state.addedAs.keySet().forEach(breaks::ordered);
   }
 
   private boolean wasHeldBefore(Name name) {
@@ -379,6 +386,12 @@ public final class Tenures {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     reservations.replaced(apex);
+    if (zone != null && zone.info().origin().equals(context.island())) {
+      new LastApplied(context, registry).forget(apex);
+    }
+    if (promise == null || (zone != null && isCurrent(zone) && !goesOn(zone, promise))) {
+      breaks.ordered(apex);
+    }
     if (zone == null || !context.suffixes().isOutdated(apex)) {
       forgetHandOver(apex); // a restore replaces an outdated zone with itself
     }
@@ -397,6 +410,16 @@ public final class Tenures {
     List<Name> parts = promise == null ? List.of() : awaitedParts(zone);
     parts.forEach(this::endWait);
     return parts;
+  }
+
+  /** Whether the zone has the promised records, if only at a later serial. */
+  private boolean goesOn(Zone zone, Papers.Promise promise) {
+    Integer serial = registry.takeOwn().followers.giversSerial(zone.apex());
+    byte[] digest = zone.head().digest();
+    return promise.matches(digest)
+        || (serial != null
+            && zone.whole()
+            && promise.matches(new Ledger.Copy(zone, digest).withSerial(serial).digest()));
   }
 
   private List<Name> awaitedParts(Zone zone) {
@@ -418,6 +441,9 @@ public final class Tenures {
       ByteWriter soa = new ByteWriter();
       requireNonNull(zone.soa()).write(soa);
       state.addedSoas.put(apex, soa.toBytes());
+      if (!registry.isHidden(apex) && !wasHeldBefore(apex)) {
+        breaks.inherit(apex, ListedAt.UNKNOWN);
+      }
     }
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>the subscription: {@link Wants}, {@link UpstreamSession}, {@link Lanes}, {@link
  *       DueReports}, {@link FormerSessions};
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
- *       {@link Comparisons}, {@link ReplacedNames};
+ *       {@link Comparisons}, {@link ReplacedNames}, {@link Gaps};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
  *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers}, {@link Givers};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
@@ -218,6 +218,12 @@ public final class FeedRow {
 
   @JsonInclude(NON_EMPTY)
   SortedMap<Name, Carried> carried = new TreeMap<>();
+
+  @JsonInclude(NON_EMPTY)
+  SortedMap<Long, Gaps.Gap> refusedCopies = new TreeMap<>();
+
+  @JsonInclude(NON_NULL)
+  Gaps.@Nullable Gap lastSkip;
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean keepsSpareCopies;

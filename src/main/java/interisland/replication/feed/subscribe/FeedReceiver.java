@@ -9,6 +9,7 @@ import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.Seals;
 import interisland.replication.feed.registry.Branches;
+import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedMessage;
@@ -29,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,13 +48,17 @@ public final class FeedReceiver {
   private final CopyReceiver copies;
 
   public FeedReceiver(
-      Context context, Replicas replicas, Branches branches, BulletinReceiver bulletins) {
+      Context context,
+      Replicas replicas,
+      Branches branches,
+      BulletinReceiver bulletins,
+      Supplier<Registry> registry) {
     this.branches = branches;
     this.context = context;
     this.replicas = replicas;
     lookahead = new Lookahead(context.replica());
     this.bulletins = bulletins;
-    copies = new CopyReceiver(context, lookahead, replicas, branches);
+    copies = new CopyReceiver(context, lookahead, replicas, branches, registry);
   }
 
   Lookahead lookahead() {

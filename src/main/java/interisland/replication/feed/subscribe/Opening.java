@@ -71,7 +71,7 @@ final class Opening {
       }
     }
     unwanted.stream()
-        .filter(id -> !feed.isStopped(id))
+        .filter(id -> !isPaused(id))
         .forEach(
             id ->
                 positions.add(new Control.Position(id, Catalog.MAX_NUMBER, 0, Control.Mode.PAUSE)));
@@ -85,9 +85,14 @@ final class Opening {
     if (feed.forks.hasNumber(id)) {
       return Control.Mode.FORKED;
     }
-    if (feed.isStopped(id)) {
+    if (isPaused(id)) {
       return Control.Mode.PAUSE;
     }
     return feed.failures.zones().contains(id) ? Control.Mode.APART : Control.Mode.FOLLOW;
+  }
+
+  /** Whether the zone is held, and is to stay where it is. */
+  private boolean isPaused(long id) {
+    return feed.isStopped(id) || (feed.gaps.isRefused(id) && feed.held(id) != null);
   }
 }

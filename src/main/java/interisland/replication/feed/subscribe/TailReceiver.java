@@ -11,6 +11,7 @@ import interisland.dns.ZonePattern;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.registry.Carrying;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.state.Forks;
@@ -295,6 +296,8 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
     boolean listed = feed.catalog.get(place.id()) != null && registry.claims.speaksFor(feed, apex);
     return (subscribed || feed.wants(apex))
         && feed.held(place.id()) == null
-        && (context.ledger().end(apex) != null || (subscribed && !listed));
+        && (context.ledger().end(apex) != null
+            || (subscribed && !listed)
+            || new LastApplied(context, registry).of(apex) != null);
   }
 }

@@ -57,6 +57,7 @@ public record Control(String origin, long session, Body body) {
   private static final int PAPERS_PART = 70;
   private static final int ASK_PAPERS = 71;
   private static final int NO_PAPERS = 72;
+  private static final int DISMISSED = 73;
 
   public sealed interface Body {}
 
@@ -194,6 +195,11 @@ public record Control(String origin, long session, Body body) {
    * @param lack one example, or null if no island needs a tail
    */
   public record Needed(long deeds, @Nullable Lack lack) implements Body {}
+
+  /**
+   * In no session: an operator has given up history of the origin's that was kept for the receiver.
+   */
+  public record Dismissed() implements Body {}
 
   /** To a suffix's giver, in no session: the deed has come without its whole papers. */
   public record AskPapers(Name suffix, long generation) implements Body {}
@@ -402,6 +408,7 @@ public record Control(String origin, long session, Body body) {
           table.u8(ASK_PAPERS).sized(asked.suffix().wire()).varint(asked.generation());
       case NoPapers lost ->
           table.u8(NO_PAPERS).sized(lost.suffix().wire()).varint(lost.generation());
+      case Dismissed _ -> table.u8(DISMISSED);
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -501,6 +508,7 @@ public record Control(String origin, long session, Body body) {
               in.sized());
       case ASK_PAPERS -> new AskPapers(Name.fromWire(in.sized()), in.varint());
       case NO_PAPERS -> new NoPapers(Name.fromWire(in.sized()), in.varint());
+      case DISMISSED -> new Dismissed();
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();

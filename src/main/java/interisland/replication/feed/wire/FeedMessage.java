@@ -299,8 +299,18 @@ public sealed interface FeedMessage {
    */
   record CopyEnd(Part last, Head head, Stamp changed, long confirmedAt, boolean install) {}
 
-  /** The ends of full copies. Small zones have no other parts, and so travel together. */
-  record CopyEnds(List<Sealed<CopyEnd>> groups) implements FeedMessage {
+  /**
+   * The ends of full copies. Small zones have no other parts, and so travel together.
+   *
+   * @param breaks by zone, its last {@linkplain interisland.replication.feed.registry.Breaks
+   *     break}, unless that is its present listing. They are null from a hub, or an origin at 0.7
+   */
+  record CopyEnds(List<Sealed<CopyEnd>> groups, @Nullable SortedMap<Long, ListedAt> breaks)
+      implements FeedMessage {
+    public CopyEnds(List<Sealed<CopyEnd>> groups) {
+      this(groups, null);
+    }
+
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().u8(COPIES);
@@ -319,6 +329,10 @@ public sealed interface FeedMessage {
                 .sized(head.digest());
             end.changed().write(table).varint(end.confirmedAt()).u8(end.install() ? 1 : 0);
           });
+      if (breaks != null) {
+        out.varint(breaks.size());
+        breaks.forEach((id, last) -> last.write(out.varint(id)));
+      }
       return out.toBytes();
     }
 
@@ -333,7 +347,16 @@ public sealed interface FeedMessage {
                       new Head(table.varint(), table.varint(), table.sized(), table.sized()),
                       Stamp.read(table),
                       table.varint(),
-                      table.u8() == 1)));
+                      table.u8() == 1)),
+          in.remaining() == 0 ? null : readBreaks(in));
+    }
+
+    private static SortedMap<Long, ListedAt> readBreaks(ByteReader in) {
+      SortedMap<Long, ListedAt> breaks = new TreeMap<>();
+      for (int left = in.count(Seal.MAX_SIZE); left > 0; left--) {
+        breaks.put(in.varint(), ListedAt.read(in));
+      }
+      return breaks;
     }
   }
 

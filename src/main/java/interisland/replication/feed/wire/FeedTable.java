@@ -45,6 +45,8 @@ public enum FeedTable {
   DISMISSALS(87),
   LONG_PAPERS(88),
   GIVEN_PAPERS(89),
+  BREAKS(84),
+  LAST_APPLIED(85),
   REPLY_TIMES(90),
   NAME_ROOM(97),
   TAIL_STEPS(Keyspace.FILED + 21),

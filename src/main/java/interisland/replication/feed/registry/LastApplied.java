@@ -1,0 +1,163 @@
+package interisland.replication.feed.registry;
+
+import static java.util.Objects.requireNonNull;
+
+import interisland.base.codec.Cbor;
+import interisland.base.store.Page;
+import interisland.dns.Name;
+import interisland.dns.Serials;
+import interisland.dns.ZonePattern;
+import interisland.federation.Deed;
+import interisland.federation.Deeds;
+import interisland.federation.Title;
+import interisland.replication.feed.model.Feed;
+import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedAt;
+import interisland.replication.feed.wire.Listing;
+import interisland.zone.Zone;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the last version that this island applied of each zone that it subscribes to, from when
+ * the replica leaves its listing until a copy takes its place. No timer and no list ends that, so
+ * {@link interisland.replication.feed.subscribe.SkipGuard} sees every gap. It runs only while a
+ * command is applied.
+ */
+public record LastApplied(Context context, Registry registry) {
+  /**
+   * A version, and the listing under which the replica last took a copy.
+   *
+   * @param waived whether an order has allowed a gap after it
+   */
+  public record Mark(String origin, ListedAt listed, int serial, byte[] digest, boolean waived) {}
+
+  /** The mark of a zone that this island subscribes to, be its replica here or not. */
+  public @Nullable Mark of(Name apex) {
+    if (!ZonePattern.anyMatches(registry.settings.patterns, apex)) {
+      return null;
+    }
+    Mark stored = stored(apex);
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null || !zone.whole() ? null : registry.peek(zone.info().origin());
+    if (zone == null || feed == null || feed.own) {
+      return stored;
+    }
+    int serial = Serials.of(requireNonNull(zone.soa()));
+    byte[] digest = zone.head().digest();
+    if (stored == null) {
+      return new Mark(feed.origin, present(feed, apex), serial, digest, false);
+    }
+    return new Mark(stored.origin, stored.listed, serial, digest, stored.waived);
+  }
+
+  /** The place of the zone in an origin's list as it is now. */
+  public ListedAt present(Feed feed, Name apex) {
+    Deed deed = registry.tenures.deeds().of(apex);
+    Listing listing = feed.catalog.get(apex);
+    return new ListedAt(
+        deed != null && deed.holder().equals(feed.origin) ? deed.since() : 0,
+        feed.epoch(),
+        listing == null ? 0 : listing.id());
+  }
+
+  /** Call it before a whole replica leaves its listing or its deed, or is dropped. */
+  void note(Name apex) {
+    Zone zone = context.zone(apex);
+    Mark mark = zone != null && zone.whole() ? of(apex) : null;
+    if (mark != null) {
+      put(apex, mark);
+    }
+  }
+
+  /** Call it before other deeds take the place of those that the zones are in step with. */
+  void beforeDeeds(Deeds next) {
+    Deeds deeds = registry.tenures.deeds();
+    context.editor().snapshot().all().stream()
+        .filter(
+            zone -> zone.whole() && !Objects.equals(deeds.of(zone.apex()), next.of(zone.apex())))
+        .forEach(zone -> note(zone.apex()));
+  }
+
+  /** The zone has a new replica or is this island's own, or its origin has ended it. */
+  public void forget(Name apex) {
+    if (stored(apex) != null) {
+      context.store().delete(key(apex));
+    }
+  }
+
+  /** Call it after an order to unsubscribe. */
+  public void forgetUnwanted() {
+    apexes().stream().filter(apex -> of(apex) == null).forEach(this::forget);
+  }
+
+  /** An order allows a gap in this zone. Returns whether a copy of it had been refused. */
+  public boolean waive(Name apex) {
+    Mark mark = of(apex);
+    if (mark != null) {
+      put(apex, new Mark(mark.origin, mark.listed, mark.serial, mark.digest, true));
+    }
+    return askAgain(apex);
+  }
+
+  /** An order allows a gap in each zone that the chosen islands have, or may have had. */
+  public void waiveAll(Predicate<String> chosen) {
+    SortedSet<Name> apexes = apexes();
+    context.editor().snapshot().all().stream()
+        .filter(Zone::whole)
+        .map(Zone::apex)
+        .forEach(apexes::add);
+    apexes.stream().filter(apex -> holders(apex).anyMatch(chosen)).forEach(this::waive);
+  }
+
+  /** The islands that may have had transactions which follow the zone's mark. */
+  public Stream<String> holders(Name apex) {
+    Mark mark = of(apex);
+    Deed deed = registry.tenures.deeds().of(apex);
+    if (mark == null || deed == null || deed.since() == mark.listed.since()) {
+      return Stream.ofNullable(mark).map(Mark::origin);
+    }
+    Title title = registry.topology().federation.title(deed.suffix());
+    return Stream.concat(
+            Stream.of(mark.origin, deed.giver(), deed.holder()),
+            title == null ? Stream.empty() : title.islands().stream())
+        .filter(island -> !island.equals(Deed.NOBODY));
+  }
+
+  /** Asks once more for a copy that was refused, and returns whether there was one. */
+  public boolean askAgain(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.take(zone.info().origin());
+    Listing listing = feed == null ? null : feed.catalog.get(apex);
+    if (feed == null || listing == null || !feed.gaps.endRefusal(listing.id())) {
+      return false;
+    }
+    feed.endSession(); // its opening declined the copy
+    return true;
+  }
+
+  private SortedSet<Name> apexes() {
+    SortedSet<Name> apexes = new TreeSet<>();
+    byte[] table = FeedTable.LAST_APPLIED.key().toBytes();
+    Page.walk(context.store(), table, row -> apexes.add(Name.fromWire(row.key(), table.length)));
+    return apexes;
+  }
+
+  private @Nullable Mark stored(Name apex) {
+    byte[] row = context.store().get(key(apex));
+    return row == null ? null : Cbor.decode(row, Mark.class);
+  }
+
+  private void put(Name apex, Mark mark) {
+    context.store().put(key(apex), Cbor.encode(mark));
+  }
+
+  private static byte[] key(Name apex) {
+    return FeedTable.LAST_APPLIED.key().raw(apex.wire()).toBytes();
+  }
+}
