@@ -34,7 +34,7 @@ final class Walk {
   private final ChainStep first = new ChainStep();
   private final OverrideParents overrideParents = new OverrideParents();
   private final List<Zone> zonesRead = new ArrayList<>();
-  private final byte[] scratch = new byte[Name.MAX_BYTES];
+  private final byte[] scratch = new byte[UnknownCuts.SCRATCH_BYTES];
   private ChainStep[] links = {first};
   private @Nullable Zone aroundFirst;
 
@@ -282,17 +282,13 @@ final class Walk {
     return links[count - 1];
   }
 
-  /**
-   * Whether a wildcard may stand for the name that was asked, or for what DNAMEs made of it. A
-   * fetched name does not say.
-   */
-  boolean mayBeginAtWildcard() {
+  /** Whether a wildcard stands for the name that was asked, or for what DNAMEs made of it. */
+  boolean beginsAtWildcard() {
     int i = 0;
     while (links[i].redirects && i + 1 < count) {
       i++;
     }
-    Zone zone = links[i].zone;
-    return zone != null && (!zone.whole() || links[i].node.isWildcard());
+    return links[i].zone != null && links[i].isFromWildcard();
   }
 
   boolean followedAlias() {
@@ -563,15 +559,16 @@ final class Walk {
   private @Nullable Status read(
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
-    if (kind == null
-        || ((kind != Kind.EXISTS || link.node.isWildcard())
-            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))) {
+    if (kind == null) {
+      return Status.MISS;
+    }
+    if (!zone.whole()) {
+      link.readNotes(type, now, zones, zone);
+    }
+    if (isDoubted(zones, zone, link, kind, type)) {
       return Status.MISS;
     }
     note(zone, link);
-    if (!zone.whole()) {
-      link.readOwnAge(type, now, zones, zone);
-    }
     if (count == 1) {
       firstSoa = zone.soa();
     }
@@ -581,6 +578,15 @@ final class Walk {
       case DELEGATED -> readCut(link, type);
       case REDIRECTED -> redirect(link, type);
     };
+  }
+
+  /** Whether the answer would rest on the absence of something that may exist. */
+  private boolean isDoubted(Zones zones, Zone zone, ChainStep link, Kind kind, int type) {
+    return ((kind != Kind.EXISTS || link.isFromWildcard())
+            && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))
+        || (kind == Kind.EXISTS
+            && link.lacks(type)
+            && UnknownCuts.typeMark(zones, zone, link.name, link.length, type, scratch) != null);
   }
 
   private void note(Zone zone, ChainStep link) {
