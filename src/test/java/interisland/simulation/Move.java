@@ -251,15 +251,14 @@ final class Move implements Story {
     }
     Zone present = island.state().view().zones().get(apex);
     boolean added = present != null && present.info().origin().equals(site.name());
+    boolean free = present == null || island.feeds().localPlaces().mayReplaceReplica(apex);
     if (hurries && !added && !zones.hasRestored() && island.feeds().awaitsPapers(apex)) {
-      return lastExport()
-          .filter(_ -> present == null)
-          .map(export -> () -> zones.add(site, export, true));
+      return lastExport().filter(_ -> free).map(export -> () -> zones.add(site, export, true));
     }
     if (island.suffixes().closed().contains(apex)) {
       return Optional.of(() -> open(site));
     }
-    return present == null ? Optional.of(() -> add(island)) : Optional.empty();
+    return free ? Optional.of(() -> add(island)) : Optional.empty();
   }
 
   /** Papers name no version if the suffix was opened and passed on ahead of the earlier ones. */

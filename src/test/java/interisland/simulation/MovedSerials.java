@@ -149,6 +149,10 @@ final class MovedSerials {
     for (Machine machine : zones.world.machines().filter(Machine::serves).toList()) {
       Island island = machine.gateway().island();
       Deed deed = deed(island);
+      if (island.state().leads()
+          && !ZonePattern.anyMatches(island.feeds().status().patterns(), apex)) {
+        forget(machine.site);
+      }
       if (deed.holder().equals(machine.site.name())) {
         freeSince.remove(machine.site);
       } else if (island.state().leads()) {

@@ -133,7 +133,9 @@ final class FollowedZones {
   }
 
   boolean isOtherwiseHeld(Name apex) {
-    return get(apex) == null && replica.zones().snapshot().get(apex) != null;
+    return get(apex) == null
+        && replica.zones().snapshot().get(apex) != null
+        && !places.mayReplaceReplica(apex);
   }
 
   boolean isRewound(Name apex) {

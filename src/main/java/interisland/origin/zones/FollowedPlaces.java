@@ -26,6 +26,9 @@ public interface FollowedPlaces {
   /** Whether a zone that is not here needs {@link #reserve}, and there is room for that. */
   boolean mayReserve(Name apex);
 
+  /** Whether a zone that has moved here may take the place of the replica at its apex. */
+  boolean mayReplaceReplica(Name apex);
+
   /** Makes the zone's names miss on every island until it is here. Only in a command. */
   void reserve(Name apex);
 

@@ -10,6 +10,9 @@ public interface LocalPlaces {
   /** Refuses if what is at the apex is still needed. It changes nothing. */
   void requireFree(Name apex);
 
+  /** Whether a zone that has moved here may take the place of the replica at its apex. */
+  boolean mayReplaceReplica(Name apex);
+
   /** Gives up any replica at the apex, and makes the zone that is installed next a local one. */
   void take(Name apex);
 

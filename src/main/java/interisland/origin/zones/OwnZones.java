@@ -226,7 +226,10 @@ public final class OwnZones implements StateModule<OwnZoneCommand> {
     }
     Zone held = replica.zones().snapshot().get(apex);
     boolean own = held != null && held.info().origin().equals(replica.island());
-    if (held != null && !own && !local) {
+    if (held != null
+        && !own
+        && !local
+        && (localPlaces == null || !localPlaces.mayReplaceReplica(apex))) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("this island's replica of %s may have changes that %s has lost. It goes with that island's next zone list."

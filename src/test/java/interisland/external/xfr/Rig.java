@@ -68,6 +68,11 @@ final class Rig {
     }
 
     @Override
+    public boolean mayReplaceReplica(Name apex) {
+      return false;
+    }
+
+    @Override
     public void reserve(Name apex) {}
 
     @Override

@@ -388,4 +388,21 @@ class OddMovesTest extends AbsentSubscriber {
     byte[] answer = new Control("earth", 0, new Control.NoPapers(APEX, generation)).encode();
     luna.transport.receive(new StreamMessage("earth", "luna", Transport.Channel.CONTROL, answer));
   }
+
+  /** Titan's first copy never reaches Mars, so only Mars's own replica can take Titan's tail. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aSubscriberThatPassesTheSuffixOnKeepsItsReplica(int edits) {
+    startWithTitan();
+    edit(earth, edits);
+    reconnect();
+    offer("mars");
+    sea.network.open = (from, to) -> !(from.equals("titan") && to.equals("mars"));
+    Island titan = sea.islands.get("titan");
+    move(earth, titan);
+    cutMarsOff();
+    edit(titan, 2);
+    move(titan, luna);
+    assertMarsGetsEverySerial(luna);
+  }
 }

@@ -30,6 +30,11 @@ public record Arrivals(Context context, Supplier<Tenures> tenures, Hiding hiding
   }
 
   @Override
+  public boolean mayReplaceReplica(Name apex) {
+    return tenures.get().mayReplaceReplica(apex);
+  }
+
+  @Override
   public void setLacking(Name apex, List<Name> names) {
     tenures.get().caveats.set(Caveats.Reason.PRIMARY, apex, names);
   }

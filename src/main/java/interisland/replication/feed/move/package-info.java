@@ -68,7 +68,8 @@
 ///    the origin.
 /// 5. If the zone has moved on meanwhile, the list's first version is later than the replica. The
 ///    subscriber then asks the islands in between for their tails. It drops the replica if none has
-///    one, or if the zone is hidden or removed.
+///    one, or if the zone is hidden or removed. A subscriber that is given the suffix keeps its
+///    replica until the zone is added, since the suffix may move on instead.
 ///
 /// A zone from a primary may change during the move. The new origin undoes the primary's IXFR on
 /// its copy, and begins with the result if that has the papers' digest. It then takes each later

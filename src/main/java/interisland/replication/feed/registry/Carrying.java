@@ -177,11 +177,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       return drop(parkedAt, apex);
     }
     if (deed.holder().equals(context.island())) {
-      // The replica gives way to the export, but its history must first reach that version.
-      long given = new OwnSerials(context.replica(), context.ledger()).inheritedSequence(apex);
-      return given > zone.head().sequence()
-          ? drainOnward(registry.follow(parkedAt.origin), zone, deed, given)
-          : drop(parkedAt, apex);
+      return settleAsHolder(parkedAt, zone, deed);
     }
     Carried carried = requireNonNull(parkedAt.forks.carried(apex));
     if (!deed.holder().equals(parkedAt.origin) && deed.since() != carried.generation()) {
@@ -198,6 +194,19 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     return (listing != null && listing.shape().whole())
         ? goOn(registry.follow(parkedAt.origin), zone, deed, listing)
         : drop(parkedAt, apex);
+  }
+
+  /**
+   * The replica gives way to the export, but its history must first reach that version. It stays
+   * while the zone is awaited, as the suffix may move on instead.
+   */
+  private boolean settleAsHolder(Feed parkedAt, Zone zone, Deed deed) {
+    Name apex = zone.apex();
+    long given = new OwnSerials(context.replica(), context.ledger()).inheritedSequence(apex);
+    if (given > zone.head().sequence()) {
+      return drainOnward(registry.follow(parkedAt.origin), zone, deed, given);
+    }
+    return !registry.tenures.awaited().containsKey(apex) && drop(parkedAt, apex);
   }
 
   /** Whether the holder's list shows what has become of the zone. */

@@ -56,6 +56,11 @@ public record Covering(
   }
 
   @Override
+  public boolean mayReplaceReplica(Name apex) {
+    return registry.get().tenures.mayReplaceReplica(apex);
+  }
+
+  @Override
   public void take(Name apex) {
     Zone zone = context.zone(apex);
     if (zone != null) {

@@ -67,6 +67,7 @@ public final class Moves {
   /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */
   void reassign(Replicas replicas, Serving serving) {
     findCeded();
+    registry.tenures.awaited().forEach((apex, promise) -> parkIfPromised(replicas, apex, promise));
     for (Name apex :
         Stream.concat(ceded.stream(), registry.takeOwn().tails.all().keySet().stream()).toList()) {
       String holder = registry.tenures.deeds().holder(apex);
@@ -95,6 +96,23 @@ public final class Moves {
               subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
     }
     events.tell(new FeedEvent.SuffixesMoved());
+  }
+
+  /** A replica that the deed names has lost nothing, so it need not wait for its origin's list. */
+  private void parkIfPromised(Replicas replicas, Name apex, Papers.Promise promise) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
+    Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+    if (zone != null
+        && feed != null
+        && listing != null
+        && feed.held(listing.id()) != null
+        && promise.matches(zone.head().digest())
+        && !keeps(zone)) {
+      registry.follow(feed.origin).endSession();
+      replicas.letGo(feed, listing);
+      var _ = new Carrying(context, registry, replicas).park(feed, apex, null);
+    }
   }
 
   /** A reply can bring a partial replica before any list has named it. */

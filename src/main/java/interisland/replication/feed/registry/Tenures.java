@@ -15,6 +15,7 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
@@ -203,6 +204,16 @@ public final class Tenures {
   public boolean isReserved(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     return promise != null && promise.isPartOfZoneAt(context.island());
+  }
+
+  /**
+   * Whether an awaited zone may take the place of the replica here, which has nothing that it
+   * lacks.
+   */
+  public boolean mayReplaceReplica(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
+    return feed != null && feed.forks.isParked(apex) && state.awaited.containsKey(apex);
   }
 
   /** The unusual settings of an awaited zone. */
