@@ -23,8 +23,8 @@
 /// serial with no order. `refill --retry ZONE` tries at once. `refill ZONE` takes a full copy
 /// instead, and skips the serials in between.
 ///
-/// A zone also stops if only a full copy can bring it on, and no order has made that gap. See {@link
-/// interisland.replication.feed.subscribe.SkipGuard}.
+/// A zone also stops if only a full copy can bring it on, and no order has made that gap. See
+/// {@link interisland.replication.feed.subscribe.SkipGuard}.
 ///
 /// # An origin that goes back
 ///
