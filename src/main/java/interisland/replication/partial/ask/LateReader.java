@@ -113,6 +113,7 @@ record LateReader(
   private void take(Origin origin, LateReply reply) {
     // An apex may come with the verdicts of both its zones.
     Set<Name> seen = new HashSet<>();
+    long heard = origin.source.state.times.doubts(reply, replica.time()) ? 0 : reply.heard();
     List<HeldName> taken = new ArrayList<>();
     List<HeldName> spoilt = new ArrayList<>();
     for (ReplySection section : reply.sections()) {
@@ -136,14 +137,14 @@ record LateReader(
         if (reply.hasTwoVerdicts(name) && seen.add(name)) {
           origin.expectTwoAnswers(name);
         }
-        boolean confirms = zone != null && zone.whole() && wanted.sentAt() <= reply.heard();
+        boolean confirms = zone != null && zone.whole() && wanted.sentAt() <= heard;
         if (confirms && early.confirmLate(origin, apex, name)) {
           continue;
         }
         boolean right =
             shown
                 && item.verdict() != null
-                && wanted.sentAt() <= reply.heard()
+                && wanted.sentAt() <= heard
                 && requireNonNull(zone).verdict(name) == null;
         if (right && room.admit(item).verdict() == null) {
           continue;

@@ -58,6 +58,8 @@ public final class Source {
 
     /** How many of those were then known to be shared. */
     long shared;
+
+    RequestTimes times = new RequestTimes();
   }
 
   final State state;
@@ -86,6 +88,12 @@ public final class Source {
 
   void noteConfirmed(Moment moment) {
     state.confirmed = moment;
+    save();
+  }
+
+  /** See {@link RequestTimes#note}. */
+  void noteTime(long now) {
+    state.times.note(now);
     save();
   }
 
