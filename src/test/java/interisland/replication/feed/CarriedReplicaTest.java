@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.Cbor;
 import interisland.dns.Serials;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
@@ -390,13 +392,36 @@ class CarriedReplicaTest extends AbsentSubscriber {
     startAndCutMarsOff();
     offer("luna");
     offer("earth");
-    sea.network.silenceUnnoticed = true;
+    List<StreamMessage> late = new ArrayList<>();
+    sea.network.lost =
+        sent -> sent.from().equals("earth") && sent.to().equals("mars") && late.add(sent);
+    sea.network.open = (_, _) -> true;
     sea.run(5000);
     move(earth, luna);
-    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
-    sea.couriers.release("mars");
+    mars.order(new DirectoryCommand.Replace(earth.directory.federation()));
     sea.run(70_000);
 
+    sea.network.lost = _ -> false;
+    late.forEach(mars.transport::receive);
     assertMarsGetsEverySerial(luna);
+  }
+
+  /** Mars sees no deed of Earth's second stay, and no list of it. */
+  @Test
+  void theIslandThatMadeAReplicaIsAskedForASecondStayThatNobodySaw() {
+    startWithTitan();
+    offer("luna");
+    reconnect();
+    cutMarsOff();
+    offer("earth");
+    edit(earth, 1);
+    offer("luna");
+    Island titan = sea.islands.get("titan");
+    move(earth, titan);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
+    mars.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    sea.run(130_000);
+
+    assertMarsGetsEverySerial(titan);
   }
 }

@@ -289,16 +289,17 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /**
    * The islands that may have had the zone between the replica's maker and the holder, likeliest
-   * first. Even a maker that gave it to the holder may have had it back in between.
+   * first. Even the maker may have had it back in between.
    */
   private Stream<String> islandsBefore(Deed deed, Carried carried) {
     Title title = registry.topology().federation.title(deed.suffix());
-    Stream<String> unseen =
+    Stream<String> others =
         title == null || deed.giver().equals(carried.maker()) || deed.giver().equals(Deed.NOBODY)
-            ? Stream.of(deed.giver())
-            : Stream.concat(Stream.of(deed.giver()), title.islands().stream())
-                .filter(island -> !island.equals(carried.maker()));
-    return Stream.concat(carried.holders().stream(), unseen)
+            ? Stream.empty()
+            : title.islands().stream().filter(island -> !island.equals(carried.maker()));
+    return Stream.of(
+            carried.holders().stream(), Stream.of(deed.giver()), others, Stream.of(carried.maker()))
+        .flatMap(islands -> islands)
         .filter(island -> !island.equals(deed.holder()));
   }
 
