@@ -390,10 +390,12 @@ class CarriedReplicaTest extends AbsentSubscriber {
   @Test
   void aLateListOfAnEarlierHolderDoesNotKeepTheCopyAway() {
     startAndCutMarsOff();
-mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
-reconnect();
-cutMarsOff();
-offer("luna"); offer("earth"); List<StreamMessage> late = new ArrayList<>();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    reconnect();
+    cutMarsOff();
+    offer("luna");
+    offer("earth");
+    List<StreamMessage> late = new ArrayList<>();
     sea.network.lost =
         sent -> sent.from().equals("earth") && sent.to().equals("mars") && late.add(sent);
     sea.network.open = (_, _) -> true;
