@@ -124,7 +124,7 @@ The longer replays of 42000454 and 42001204 ran on 66cdebb3, where they fail in 
 
 ### On the last build
 
-A campaign of 5,000 from 44000000, at 2831b212, was stopped after about 3,000. Seven seeds had failed. None is traced, so each may be a fault of the product or of the check.
+A campaign of 5,000 from 44000000, at 2831b212, was stopped after about 3,000. Seven seeds had failed. [Their verdicts](moves-left-open.md#the-seven-seeds) came later.
 
 | seed | what failed |
 |---|---|

@@ -21,6 +21,7 @@ import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.StandIns;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.subscribe.ForgottenZones;
@@ -258,6 +259,14 @@ final class Sessions implements Transport.Reader {
           new MissingPapers(context, registry.get()).answer(from, question);
       case Control.NoPapers answer -> new MissingPapers(context, registry.get()).hear(from, answer);
       case Control.Dismissed _ -> new LastApplied(context, registry.get()).waiveAll(origin::equals);
+      case Control.HandedOn(var strands) ->
+          strands.forEach(
+              each ->
+                  registry
+                      .get()
+                      .takeOwn()
+                      .tails
+                      .goOnIn(each.apex(), new Strand(each.began(), each.reached())));
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->

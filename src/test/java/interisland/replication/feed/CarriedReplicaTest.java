@@ -391,6 +391,7 @@ class CarriedReplicaTest extends AbsentSubscriber {
   void aLateListOfAnEarlierHolderDoesNotKeepTheCopyAway() {
     startAndCutMarsOff();
     mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(FARM)));
     reconnect();
     cutMarsOff();
     offer("luna");
@@ -426,5 +427,44 @@ class CarriedReplicaTest extends AbsentSubscriber {
     sea.run(130_000);
 
     assertMarsGetsEverySerial(titan);
+  }
+
+  @Test
+  void aGatewayThatReloadsAfterAReplicaIsDroppedActsAsTheOthers() {
+    assertThat(openingsAfterADrop(true)).isEqualTo(openingsAfterADrop(false));
+  }
+
+  /** Mars once had a local zone at the apex. */
+  private long openingsAfterADrop(boolean reloads) {
+    startAndCutMarsOff();
+    mars.replica.entry(
+        () -> {
+          mars.feeds.localPlaces().take(APEX);
+          mars.create(FARM, 1, 2);
+        });
+    mars.replica.entry(() -> mars.remove(APEX));
+    edit(earth, 3);
+    reconnect();
+    sea.awaitEqual(FARM, earth, mars);
+    cutMarsOff();
+    edit(earth, 1);
+    offer("luna");
+    luna.replica.entry(() -> luna.create(FARM, 9, 50));
+    edit(luna, 1);
+    sea.network.open = (_, _) -> true;
+    sea.couriers.release("mars");
+    assertThat(
+            sea.scheduler.runUntil(
+                () -> mars.zone(FARM) == null || !mars.zone(FARM).whole(), 70_000))
+        .isTrue();
+    if (reloads) {
+      mars.restart();
+    }
+    sea.network.sent.clear();
+    sea.run(70_000);
+    return sea.network.sent.stream()
+        .filter(sent -> sent.from().equals("mars") && sent.channel() == Transport.Channel.CONTROL)
+        .filter(sent -> Control.decode(sent.bytes()).body() instanceof Control.Open)
+        .count();
   }
 }

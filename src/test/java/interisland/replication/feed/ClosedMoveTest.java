@@ -108,4 +108,19 @@ class ClosedMoveTest extends AbsentSubscriber {
         });
     assertMarsGetsEverySerial(luna);
   }
+
+  @Test
+  void anEarlierGiversTailIsSentThoughTheSuffixIsOpenedAheadOfItsPapers() {
+    startWithTitan();
+    edit(earth, 2);
+    move(earth, luna);
+    edit(luna, 2);
+    Island titan = sea.islands.get("titan");
+    addBeforeThePapers(titan, luna);
+    edit(titan, 2);
+    open(titan);
+    passAnHour();
+
+    assertMarsGetsEverySerial(titan);
+  }
 }

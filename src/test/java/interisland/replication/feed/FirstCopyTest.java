@@ -2,9 +2,11 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.cluster.log.ReplicatedLog;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.trust.CheapCurves;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,24 @@ class FirstCopyTest extends AbsentSubscriber {
 
     assertMarsGetsEverySerial(luna);
     assertNothingIsKept();
+  }
+
+  @Test
+  void norDoesALeadThatIsLostAndWonAgainMeanwhile() {
+    updateAtLunaBeforeThePapers();
+    luna.edit(FARM, 40, 400, 250);
+    sea.couriers.release("luna");
+    Random random = new Random(1);
+    sea.scheduler.runUntil(
+        () -> {
+          luna.replica.role =
+              random.nextBoolean() ? ReplicatedLog.Role.LEADER : ReplicatedLog.Role.FOLLOWER;
+          return false;
+        },
+        20_000);
+    luna.replica.role = ReplicatedLog.Role.LEADER;
+
+    assertMarsGetsEverySerial(luna);
   }
 
   @Test

@@ -106,6 +106,17 @@ class LatePapersTest {
   }
 
   @Test
+  void aRemovalThatWaitsKeepsItsCopyWhileAnotherFileIsUnchecked() {
+    Island luna = formLunaWithoutThePapers();
+    earth.order(new FeedCommand.Release(APEX));
+    addAndOpen(luna, early, false);
+    sea.run(70_000);
+    deliverThePapers();
+
+    assertThat(earth.suffixes.outdatedZones()).as("the update's only copy").containsExactly(APEX);
+  }
+
+  @Test
   void soDoesItAtAnIslandThatWasGivenTheDeedInAnExport() {
     Zone promised = earth.zone(FARM);
     Island luna = sea.found("luna");

@@ -23,6 +23,7 @@ import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,9 +120,37 @@ public record Giving(Context context, Registry registry) {
         registry.tenures.handOver(zone.apex(), deed);
         new Partings(context, registry).leaveUnlisted(zone);
       }
-      convey(deed, papers(deed.suffix(), hiding), apart);
+      Papers papers = papers(deed.suffix(), hiding);
+      tellEarlierHolders(deed, papers);
+      convey(deed, papers, apart);
     }
     return deed != null;
+  }
+
+  /**
+   * A taker that lists a zone ahead of its papers begins a strand at our last version. Earlier
+   * holders would take that for a sign of a {@code hide}, and drop their tails.
+   */
+  private void tellEarlierHolders(Deed deed, Papers papers) {
+    List<Control.Run> strands = new ArrayList<>();
+    for (FollowerTable.Followed zone : requireNonNull(papers.followed()).all()) {
+      Strand strand = zone.strand();
+      if (strand != null && strand.began() != strand.reached() && !registry.isHidden(zone.apex())) {
+        strands.add(new Control.Run(zone.apex(), strand.began(), strand.reached()));
+      }
+    }
+    for (String island :
+        requireNonNull(registry.topology().federation.title(deed.suffix())).islands()) {
+      if (registry.topology().isIsland(island)
+          && !List.of(context.island(), deed.holder()).contains(island)) {
+        strands.stream()
+            .gather(Gatherers.windowFixed(Control.MAX_PLACES))
+            .forEach(
+                some ->
+                    context.send(
+                        island, new Control(context.island(), 0, new Control.HandedOn(some))));
+      }
+    }
   }
 
   private void convey(Deed deed, Papers papers, boolean apart) {

@@ -1,5 +1,7 @@
 package interisland.replication.feed.registry;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -10,13 +12,16 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.feed.model.FeedEvents;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -280,7 +285,17 @@ public final class Moves {
     return feed != null
         && listing != null
         && !listing.hasMoved()
-        && registry.claims.speaksFor(feed, apex);
+        && registry.claims.speaksFor(feed, apex)
+        && !(requireNonNull(context.zone(apex)).whole() && isUnchecked(feed, apex));
+  }
+
+  /** Whether the holder has listed another version than ours before any papers could refuse it. */
+  private boolean isUnchecked(Feed holder, Name apex) {
+    Resumptions told = holder.heartbeat.resumptions();
+    Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
+    long ours = Control.Version.checkOf(requireNonNull(context.zone(apex)).head().digest());
+    return Objects.equals(told.firstCopies().get(apex), Strand.sequenceWithoutPapers(deed))
+        && !Objects.equals(told.strands().get(apex), ours);
   }
 
   private @Nullable Feed holdersFeed(Name apex) {

@@ -426,7 +426,7 @@ public final class Replicas {
     }
     // A carried replica takes no step until the holder's whole copy is in, which can take hours.
     if (feed.forks.isCarried(listing.apex())) {
-      claims.get().doubtUntilCaughtUp(feed, listing);
+      registry.get().claims.doubtUntilCaughtUp(feed, listing);
     }
     long confirmedAt = zone.info().confirmedAt();
     boolean withheld = zone.info().behind();

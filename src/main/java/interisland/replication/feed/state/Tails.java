@@ -80,6 +80,16 @@ public final class Tails {
         new Tail(old.head(), old.strand(), old.islands(), old.taker(), old.breaks(), withdrawn));
   }
 
+  /** Takes a later holder's strand for the tail's, if it goes on from that. */
+  public void goOnIn(Name apex, Strand later) {
+    Tail old = row.tails.get(apex);
+    if (old != null && old.strand().goesOnIn(later.began())) {
+      row.tails.put(
+          apex,
+          new Tail(old.head(), later, old.islands(), old.taker(), old.breaks(), old.withdrawn()));
+    }
+  }
+
   /** After a restore: what was on its way is lost, and so is the holder's last word. */
   public void restored(Name apex) {
     SortedMap<String, Sent> islands = requireNonNull(row.tails.get(apex)).islands();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A message that steers a session between a subscriber and its upstream. */
 public record Control(String origin, long session, Body body) {
   public static final int MAX_POSITIONS = 4000;
-  static final int MAX_PLACES = 2000;
+  public static final int MAX_PLACES = 2000;
   private static final int MAX_PAPERS_PARTS = 2000;
 
   public static final int MAX_CONFIRMATIONS = 20_000;
@@ -58,6 +58,7 @@ public record Control(String origin, long session, Body body) {
   private static final int ASK_PAPERS = 71;
   private static final int NO_PAPERS = 72;
   private static final int DISMISSED = 73;
+  private static final int HANDED_ON = 74;
 
   public sealed interface Body {}
 
@@ -200,6 +201,14 @@ public record Control(String origin, long session, Body body) {
    * In no session: an operator has given up history of the origin's that was kept for the receiver.
    */
   public record Dismissed() implements Body {}
+
+  /**
+   * From a suffix's giver to its earlier holders, in no session: how far these strands have got.
+   */
+  public record HandedOn(List<Run> strands) implements Body {}
+
+  /** The checks of the versions at which a zone's strand began, and which it has reached. */
+  public record Run(Name apex, long began, long reached) {}
 
   /** To a suffix's giver, in no session: the deed has come without its whole papers. */
   public record AskPapers(Name suffix, long generation) implements Body {}
@@ -409,6 +418,10 @@ public record Control(String origin, long session, Body body) {
       case NoPapers lost ->
           table.u8(NO_PAPERS).sized(lost.suffix().wire()).varint(lost.generation());
       case Dismissed _ -> table.u8(DISMISSED);
+      case HandedOn(List<Run> strands) -> {
+        table.u8(HANDED_ON).varint(strands.size());
+        strands.forEach(each -> table.sized(each.apex.wire()).u64(each.began).u64(each.reached));
+      }
       case Ask _ -> table.u8(ASK);
       case Kept _ -> table.u8(KEPT);
       case GoRound _ -> table.u8(GO_ROUND);
@@ -509,6 +522,10 @@ public record Control(String origin, long session, Body body) {
       case ASK_PAPERS -> new AskPapers(Name.fromWire(in.sized()), in.varint());
       case NO_PAPERS -> new NoPapers(Name.fromWire(in.sized()), in.varint());
       case DISMISSED -> new Dismissed();
+      case HANDED_ON ->
+          new HandedOn(
+              Packing.list(
+                  in, MAX_PLACES, () -> new Run(Name.fromWire(in.sized()), in.u64(), in.u64())));
       case ASK -> new Ask();
       case KEPT -> new Kept();
       case GO_ROUND -> new GoRound();
