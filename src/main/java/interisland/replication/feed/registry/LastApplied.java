@@ -120,7 +120,7 @@ public record LastApplied(Context context, Registry registry) {
     Mark mark = of(apex);
     Deed deed = registry.tenures.deeds().of(apex);
     if (mark == null || deed == null || deed.since() == mark.listed.since()) {
-      return Stream.ofNullable(mark).map(Mark::origin);
+      return mark == null ? Stream.empty() : Stream.of(mark.origin);
     }
     Title title = registry.topology().federation.title(deed.suffix());
     return Stream.concat(
