@@ -124,11 +124,16 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
             head);
   }
 
-  /** Call it before a new listing is placed, so that the copy which follows can be taken. */
-  void listed(Name apex) {
+  /**
+   * Call it before a new listing is placed, so that the copy which follows can be taken. A late
+   * list of an earlier holder leaves the replica to {@link #review}, which also asks for that copy.
+   */
+  void listed(Feed lister, Name apex) {
     Zone zone = context.zone(apex);
     Feed feed = zone == null ? null : registry.peek(zone.info().origin());
-    if (feed != null && feed.forks.isParked(apex)) {
+    if (feed != null
+        && feed.forks.isParked(apex)
+        && lister.origin.equals(registry.tenures.deeds().holder(apex))) {
       var _ = settle(feed, apex);
     }
   }
@@ -172,11 +177,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       return drop(parkedAt, apex);
     }
     if (deed.holder().equals(context.island())) {
-      // The replica gives way to the export, but its history must first reach that version.
-      long given = new OwnSerials(context.replica(), context.ledger()).inheritedSequence(apex);
-      return given > zone.head().sequence()
-          ? drainOnward(registry.follow(parkedAt.origin), zone, deed, given)
-          : drop(parkedAt, apex);
+      return settleAsHolder(parkedAt, zone, deed);
     }
     Carried carried = requireNonNull(parkedAt.forks.carried(apex));
     if (!deed.holder().equals(parkedAt.origin) && deed.since() != carried.generation()) {
@@ -193,6 +194,19 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
     return (listing != null && listing.shape().whole())
         ? goOn(registry.follow(parkedAt.origin), zone, deed, listing)
         : drop(parkedAt, apex);
+  }
+
+  /**
+   * The replica gives way to the export, but its history must first reach that version. It stays
+   * while the zone is awaited, as the suffix may move on instead.
+   */
+  private boolean settleAsHolder(Feed parkedAt, Zone zone, Deed deed) {
+    Name apex = zone.apex();
+    long given = new OwnSerials(context.replica(), context.ledger()).inheritedSequence(apex);
+    if (given > zone.head().sequence()) {
+      return drainOnward(registry.follow(parkedAt.origin), zone, deed, given);
+    }
+    return !registry.tenures.awaited().containsKey(apex) && drop(parkedAt, apex);
   }
 
   /** Whether the holder's list shows what has become of the zone. */
@@ -275,16 +289,17 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /**
    * The islands that may have had the zone between the replica's maker and the holder, likeliest
-   * first. Even a maker that gave it to the holder may have had it back in between.
+   * first. Even the maker may have had it back in between.
    */
   private Stream<String> islandsBefore(Deed deed, Carried carried) {
     Title title = registry.topology().federation.title(deed.suffix());
-    Stream<String> unseen =
+    Stream<String> others =
         title == null || deed.giver().equals(carried.maker()) || deed.giver().equals(Deed.NOBODY)
-            ? Stream.of(deed.giver())
-            : Stream.concat(Stream.of(deed.giver()), title.islands().stream())
-                .filter(island -> !island.equals(carried.maker()));
-    return Stream.concat(carried.holders().stream(), unseen)
+            ? Stream.empty()
+            : title.islands().stream().filter(island -> !island.equals(carried.maker()));
+    return Stream.of(
+            carried.holders().stream(), Stream.of(deed.giver()), others, Stream.of(carried.maker()))
+        .flatMap(islands -> islands)
         .filter(island -> !island.equals(deed.holder()));
   }
 

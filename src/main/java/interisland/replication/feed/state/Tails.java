@@ -80,15 +80,29 @@ public final class Tails {
         new Tail(old.head(), old.strand(), old.islands(), old.taker(), old.breaks(), withdrawn));
   }
 
+  /** Takes a later holder's strand for the tail's, if it goes on from that. */
+  public void goOnIn(Name apex, Strand later) {
+    Tail old = row.tails.get(apex);
+    if (old != null && old.strand().goesOnIn(later.began())) {
+      row.tails.put(
+          apex,
+          new Tail(old.head(), later, old.islands(), old.taker(), old.breaks(), old.withdrawn()));
+    }
+  }
+
   /** After a restore: what was on its way is lost, and so is the holder's last word. */
   public void restored(Name apex) {
     SortedMap<String, Sent> islands = requireNonNull(row.tails.get(apex)).islands();
     islands.keySet().forEach(island -> endSending(apex, island));
     islands.replaceAll((_, _) -> Sent.UNASKED);
+    awaitHolder(apex);
+  }
+
+  public void awaitHolder(Name apex) {
     row.tailsAwaitingHolder.add(apex);
   }
 
-  /** Whether this island was restored, and has not seen the zone published since. */
+  /** Whether the zone must first be seen published, as after a restore of this island. */
   public boolean awaitsHolder(Name apex) {
     return row.tailsAwaitingHolder.contains(apex);
   }
