@@ -80,7 +80,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   private final MirroredTable<Name, WayOut> ways;
   private final MirroredTable<Name, String> troubles;
   private final Map<Name, OutsideZone> zones = new TreeMap<>();
+  private final Rehoming rehoming;
   private final LeaderTask trimming;
+  private final LeaderTask handingOver;
   final UseReports uses;
   private Watcher watcher = new Watcher() {};
 
@@ -102,6 +104,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     ways = new MirroredTable<>(replica.store(), keyspace().key(0), Name.class, WayOut.class);
     troubles = new MirroredTable<>(replica.store(), keyspace().key(1), Name.class, String.class);
     trimming = new LeaderTask(replica, this::nextTrim);
+    rehoming = new Rehoming(replica, this);
+    handingOver = new LeaderTask(replica, rehoming::next);
     uses = new UseReports(replica, partials);
     partials.resolveWith(this);
   }
@@ -168,6 +172,16 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
 
   Collection<OutsideZone> zones() {
     return zones.values();
+  }
+
+  @Nullable OutsideZone zone(Name apex) {
+    return zones.get(apex);
+  }
+
+  /** Has a name that came from another way out looked up, behind those that hosts wait for. */
+  void lookAt(Name apex, Name name) {
+    showAlarms(apex);
+    watcher.wanted(apex, name, Turn.LAST);
   }
 
   WayOut way(Name apex) {
@@ -252,6 +266,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   @Override
   public void lead() {
     trimming.lead();
+    handingOver.lead();
   }
 
   /**
@@ -338,6 +353,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   public void reload() {
     Set<Name> apexes = new TreeSet<>(zones.keySet());
     List.of(ways, troubles).forEach(MirroredTable::reload);
+    rehoming.reload();
     zones.clear();
     ways.all().keySet().forEach(this::load);
     apexes.addAll(zones.keySet());
@@ -410,6 +426,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
               });
       case OutsideCommand.Forgive(Name apex, Name name) ->
           change(apex, name, (zone, entry) -> zone.note(name, entry.abandoned() ? null : entry));
+      case OutsideCommand.Rehome(Name apex) -> rehoming.step(apex);
       case OutsideCommand.Trim(Name apex) -> trim(apex);
       case OutsideCommand.Health health -> {
         troubles.put(health.apex(), zones.containsKey(health.apex()) ? health.trouble() : null);
@@ -508,6 +525,11 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     if (known == null && replica.zones().snapshot().get(apex) != null) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the zone " + apex + " is here already");
     }
+    if (known == null && rehoming.isUnderWay(apex)) {
+      throw new Refusal(
+          Refusal.Reason.CONFLICT,
+          "the names of the removed resolver for " + apex + " are still being handed over; try again in a minute");
+    }
     if (known == null && zones.size() >= MAX_WAYS) {
       throw new Refusal(
           Refusal.Reason.TOO_MANY, "an island has at most " + MAX_WAYS + " resolvers");
@@ -528,6 +550,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     } else {
       load(apex).create(way, serial, sequence);
       partials.replaced(apex, 0);
+      zones.values().stream()
+          .filter(above -> !above.apex.equals(apex) && apex.isWithin(above.apex))
+          .forEach(above -> rehoming.begin(above, way(above.apex).resolver()));
     }
     infoChanged.accept(apex);
     showAlarms(apex);
@@ -539,12 +564,20 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     if (zone == null) {
       throw new Refusal(Refusal.Reason.NOT_FOUND, apex + " has no resolver here");
     }
-    zone.entries.erase();
-    ways.put(apex, null);
+    WayOut way = Objects.requireNonNull(ways.put(apex, null));
     troubles.put(apex, null);
     Zone last = zone.zone();
+    boolean hasHeir = zones.keySet().stream().anyMatch(other -> apex.isWithin(other) || other.isWithin(apex));
+    if (hasHeir) {
+      replica.zones().makeFormer(apex);
+    }
     serials.end(last);
     partials.replaced(apex, last.size());
+    if (hasHeir) {
+      rehoming.begin(zone, way.resolver());
+    } else {
+      rehoming.end(zone.entries, apex);
+    }
     showAlarms(apex);
     changed.run();
   }

@@ -71,6 +71,9 @@ public sealed interface OutsideCommand extends Command<Object> {
   /** Drops some of the names that must give way, as there are more than the limit. */
   record Trim(Name apex) implements OutsideCommand {}
 
+  /** Hands more of a way out's names over to those that have them now. */
+  record Rehome(Name apex) implements OutsideCommand {}
+
   /** The resolver has begun to fail, or with null has stopped. */
   record Health(Name apex, @Nullable String trouble) implements OutsideCommand {}
 }
