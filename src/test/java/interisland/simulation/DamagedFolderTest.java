@@ -8,6 +8,7 @@ import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
+import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.member.Founding;
 import interisland.dns.Name;
@@ -82,7 +83,7 @@ class DamagedFolderTest {
     "3, true, EARLY_BIT",
     "3, false, MIDDLE_BIT"
   })
-  void eachFileInTurnGivesRightAnswersOrARefusalWithAnAlarm(int count, boolean running, Harm harm)
+  void damageToEachFileInTurnCostsNothing(int count, boolean running, Harm harm)
       throws IOException {
     for (int index = 0; ; index++) {
       found(count);
@@ -102,18 +103,31 @@ class DamagedFolderTest {
           stop();
         }
         start();
-        // Only what a start needs, and has in no second copy, may stop a lone gateway.
-        boolean vital = file.equals(files.root().resolve("journaled"));
-        if (servesAfterReadingAll()) {
-          assertHoldsAll();
-        } else {
-          assertThat(count == 1 && vital).as("may refuse").isTrue();
-          assertThat(node.alarms().active()).map(Alarms.Alarm::kind).contains("untrusted-folder");
-        }
+        assertThat(servesAfterReadingAll()).as("serves").isTrue();
+        assertHoldsAll();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError(file + " was damaged", e);
       }
     }
+  }
+
+  @Test
+  void vouchMendsACheckpointFromItsSecondCopy() throws IOException {
+    found(1);
+    stop();
+    Path data = files.root();
+    Path newest = Folders.list(data.resolve("checkpoints")).getLast();
+    Harm.MIDDLE_BIT.strike(
+        Folders.list(newest).stream()
+            .filter(file -> file.getFileName().toString().startsWith("zone"))
+            .findFirst()
+            .orElseThrow());
+    try (RocksDisk stopped = new RocksDisk(data)) {
+      Founding.trust(stopped, node.member);
+    }
+    start();
+    assertThat(servesAfterReadingAll()).isTrue();
+    assertHoldsAll();
   }
 
   @Test

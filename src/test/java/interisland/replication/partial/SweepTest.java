@@ -7,6 +7,7 @@ import interisland.dns.Serials;
 import interisland.ticket.Island;
 import interisland.zone.Zone;
 import interisland.zone.lookup.Answer.Status;
+import interisland.zone.lookup.ProvedVerdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +119,7 @@ class SweepTest {
     int serial = Serials.of(held.soa());
     assertThat(held.size()).isGreaterThanOrEqualTo(NAMES);
     assertThat(held.names())
-        .allMatch(name -> held.verdict(name).equals(versions.get(serial).verdict(name)));
+        .allMatch(name -> held.verdict(name).equals(ProvedVerdicts.of(versions.get(serial), name)));
     return serial;
   }
 }
