@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one version of a zone but its entries, as it is saved. */
 record Description(
-    Name apex, ZoneInfo info, Head head, Contents.Summary summary, @Nullable Rr soa) {
+    Slot slot, ZoneInfo info, Head head, Contents.Summary summary, @Nullable Rr soa) {
+  private static final int FORMER = 128;
+
+  Name apex() {
+    return slot.apex();
+  }
+
   static Description of(TableZone zone) {
-    return new Description(zone.apex(), zone.info(), zone.head(), zone.summary(), zone.soa());
+    return new Description(zone.slot(), zone.info(), zone.head(), zone.summary(), zone.soa());
   }
 
   static Description read(ByteReader in) {
@@ -18,7 +24,7 @@ record Description(
     ZoneInfo shown = new ZoneInfo(in.text().intern(), in.u64(), in.u64());
     int flags = in.u8();
     return new Description(
-        apex,
+        new Slot(apex, (flags & FORMER) != 0),
         shown
             .withReasons(flags & Behind.ALL_BITS)
             .withBarred((flags & 2) != 0)
@@ -37,8 +43,12 @@ record Description(
   }
 
   ByteWriter write(ByteWriter out) {
-    out.sized(apex.wire()).text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
-    out.u8(info.reasons() | (info.barred() ? 2 : 0) | (info.unsound() ? 4 : 0));
+    out.sized(apex().wire()).text(info.origin()).u64(info.staleAfterMs()).u64(info.confirmedAt());
+    out.u8(
+        info.reasons()
+            | (info.barred() ? 2 : 0)
+            | (info.unsound() ? 4 : 0)
+            | (slot.former() ? FORMER : 0));
     out.u64(head.epoch()).u64(head.sequence()).sized(head.chain()).sized(head.digest());
     out.u8(summary.whole() ? 1 : 0).u64(summary.size());
     out.u64(summary.whole() ? summary.cutLengths() : summary.heldBytes())

@@ -17,6 +17,7 @@ final class TableZone implements Zone {
 
   private final Name apex;
   private final Contents.Summary summary;
+  private final boolean former;
   private final ZoneInfo info;
   private final Head head;
   private final @Nullable Rr soa;
@@ -32,6 +33,17 @@ final class TableZone implements Zone {
   volatile @Nullable OwnFile savedAs;
 
   TableZone(NameTable table, Contents.Summary summary, ZoneInfo info, Head head, @Nullable Rr soa) {
+    this(table, summary, info, head, soa, false);
+  }
+
+  TableZone(
+      NameTable table,
+      Contents.Summary summary,
+      ZoneInfo info,
+      Head head,
+      @Nullable Rr soa,
+      boolean former) {
+    this.former = former;
     this.table = table;
     this.apex = table.apex();
     this.summary = summary;
@@ -60,6 +72,10 @@ final class TableZone implements Zone {
     Contents contents = unclaimed;
     unclaimed = null;
     return contents != null ? contents : new Contents(TableWriter.copyOf(table), summary);
+  }
+
+  Slot slot() {
+    return new Slot(apex, former);
   }
 
   NameTable table() {

@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot that {@link ZoneTables} makes. */
 final class TableZones implements Zones {
   private final NameTrie<TableZone> zones;
+  private final NameTrie<TableZone> formers;
   private final NameTrie<Claim> claims;
   private final NameTrie<List<Caveat>> caveats;
   private final Map<String, Long> confirmations;
@@ -20,6 +22,7 @@ final class TableZones implements Zones {
 
   TableZones(
       NameTrie<TableZone> zones,
+      NameTrie<TableZone> formers,
       NameTrie<Claim> claims,
       NameTrie<List<Caveat>> caveats,
       Map<String, Long> confirmations,
@@ -31,6 +34,7 @@ final class TableZones implements Zones {
     this.aboveClaims = aboveClaims;
 
     this.zones = zones;
+    this.formers = formers;
     this.claims = claims;
     this.caveats = caveats;
     this.confirmations = confirmations;
@@ -40,6 +44,20 @@ final class TableZones implements Zones {
   @Override
   public @Nullable Zone get(Name apex) {
     return zones.get(apex.wire(), 0, apex.length());
+  }
+
+  @Override
+  public @Nullable Zone former(byte[] name, int from, int to) {
+    return formers.get(name, from, to);
+  }
+
+  @Override
+  public Collection<Zone> formers() {
+    return Collections.unmodifiableList(formers.values());
+  }
+
+  @Nullable TableZone at(Slot slot) {
+    return (slot.former() ? formers : zones).get(slot.apex().wire(), 0, slot.apex().length());
   }
 
   @Override
@@ -104,8 +122,9 @@ final class TableZones implements Zones {
     return partialBytes;
   }
 
+  /** The former ones too. */
   List<TableZone> zones() {
-    return zones.values();
+    return Stream.concat(zones.values().stream(), formers.values().stream()).toList();
   }
 
   @Override

@@ -22,7 +22,7 @@ final class ZoneChanges {
   interface Target {
     void setOrigins(Origins origins);
 
-    void remove(Name apex);
+    void remove(Slot slot);
 
     /** Gives the zone its description, and no entries if it is replaced. Returns its writers. */
     List<TableWriter> describe(Description zone, boolean replaced);
@@ -31,6 +31,7 @@ final class ZoneChanges {
   private static final int REMOVED = 0;
   private static final int EDITED = 1;
   private static final int REPLACED = 2;
+  private static final int FORMER_REMOVED = 3;
   private static final int USUAL_DESCRIPTION_BYTES = 224;
 
   private static final class Touched {
@@ -38,7 +39,7 @@ final class ZoneChanges {
     @Nullable WrittenEntries entries;
   }
 
-  private final Map<Name, Touched> zones = new LinkedHashMap<>();
+  private final Map<Slot, Touched> zones = new LinkedHashMap<>();
   private boolean origins;
   private long bytes;
 
@@ -52,16 +53,16 @@ final class ZoneChanges {
   }
 
   /** The zone's description changed, or it was removed. */
-  void changed(Name apex) {
-    var _ = touch(apex, 0);
+  void changed(Slot slot) {
+    var _ = touch(slot, 0);
   }
 
-  void replaced(NameTable table) {
-    touch(table.apex(), table.bytes()).replaced = true;
+  void replaced(Slot slot, NameTable table) {
+    touch(slot, table.bytes()).replaced = true;
   }
 
-  void written(Name apex, WrittenEntries entries) {
-    Touched zone = touch(apex, entries.bytes());
+  void written(Slot slot, WrittenEntries entries) {
+    Touched zone = touch(slot, entries.bytes());
     if (zone.entries == null) {
       zone.entries = entries;
     } else {
@@ -78,7 +79,7 @@ final class ZoneChanges {
     if (origins) {
       Origins.of(now).write(out);
     }
-    zones.forEach((apex, touched) -> write(apex, touched, (TableZone) now.get(apex), out));
+    zones.forEach((slot, touched) -> write(slot, touched, now.at(slot), out));
     return out.toBytes();
   }
 
@@ -90,17 +91,17 @@ final class ZoneChanges {
     EntryRedoer entries = new EntryRedoer();
     while (in.remaining() > 0) {
       int kind = in.u8();
-      if (kind == REMOVED) {
-        target.remove(Name.fromWire(in.sized()));
+      if (kind == REMOVED || kind == FORMER_REMOVED) {
+        target.remove(new Slot(Name.fromWire(in.sized()), kind == FORMER_REMOVED));
       } else {
         entries.redo(encoded, in, target.describe(Description.read(in), kind == REPLACED), helpers);
       }
     }
   }
 
-  private static void write(Name apex, Touched touched, @Nullable TableZone zone, ByteWriter out) {
+  private static void write(Slot slot, Touched touched, @Nullable TableZone zone, ByteWriter out) {
     if (zone == null) {
-      out.u8(REMOVED).sized(apex.wire());
+      out.u8(slot.former() ? FORMER_REMOVED : REMOVED).sized(slot.apex().wire());
       return;
     }
     WrittenEntries entries =
@@ -111,10 +112,10 @@ final class ZoneChanges {
     entries.write(Description.of(zone).write(out.u8(touched.replaced ? REPLACED : EDITED)));
   }
 
-  private Touched touch(Name apex, long moreBytes) {
-    bytes += moreBytes + (zones.containsKey(apex) ? 0 : USUAL_DESCRIPTION_BYTES);
+  private Touched touch(Slot slot, long moreBytes) {
+    bytes += moreBytes + (zones.containsKey(slot) ? 0 : USUAL_DESCRIPTION_BYTES);
     if (bytes <= ZoneEditor.MAX_CHANGE_BYTES) {
-      return zones.computeIfAbsent(apex, _ -> new Touched());
+      return zones.computeIfAbsent(slot, _ -> new Touched());
     }
     // Clearing goes through all the room that the map once needed.
     if (!zones.isEmpty()) {

@@ -40,7 +40,7 @@ public final class ZoneDigest {
 
   /** How many successive turns cover every entry. */
   public static int turns(Zones zones) {
-    return 1 << turnBits(zones.all());
+    return 1 << turnBits(((TableZones) zones).zones());
   }
 
   private static int turnBits(Collection<? extends Zone> zones) {

@@ -75,6 +75,18 @@ public interface ZoneEditor {
 
   void remove(Name apex);
 
+  /**
+   * If the apex has a partial replica that shows names, makes that its {@linkplain Zones#former
+   * former} zone, and leaves an empty one in its place. A former zone goes as soon as its apex
+   * shows another, so that no serial goes back.
+   */
+  void makeFormer(Name apex);
+
+  /** Drops a name from a former zone, which goes with its last. */
+  void dropFormer(Name apex, Name name);
+
+  void removeFormer(Name apex);
+
   /** Replaces all that a name owns in a whole zone, the SOA aside, with these sorted records. */
   void put(Name apex, Name owner, List<Rr> records);
 

@@ -45,6 +45,10 @@ public final class ZoneTables implements ZoneEditor {
       this.soa = soa;
     }
 
+    boolean isShown() {
+      return soa != null && !info.withheld();
+    }
+
     /** The contents, once any open revision has been taken back. */
     Contents unrevised() {
       if (revision != null) {
@@ -55,23 +59,24 @@ public final class ZoneTables implements ZoneEditor {
       return contents;
     }
 
-    TableZone freeze() {
+    TableZone freeze(boolean former) {
       return revision == null
-          ? new TableZone(contents.writer().freeze(), contents.summary(), info, head, soa)
-          : new TableZone(revision.base(), revision.baseSummary(), info, head, soa);
+          ? new TableZone(contents.writer().freeze(), contents.summary(), info, head, soa, former)
+          : new TableZone(revision.base(), revision.baseSummary(), info, head, soa, former);
     }
   }
 
   private final long largeNames;
   private final Executor loaders;
-  private final Map<Name, Held> held = new HashMap<>();
+  private final Map<Slot, Held> held = new HashMap<>();
 
   /** The zones that differ from the last snapshot, and whether the listener is to hear of each. */
-  private final Map<Name, Boolean> changed = new LinkedHashMap<>();
+  private final Map<Slot, Boolean> changed = new LinkedHashMap<>();
 
   private final Map<Name, Tidier> untidy = new HashMap<>();
   private final Node scratch = new Node();
   private NameTrie<TableZone> zones = new NameTrie<>();
+  private NameTrie<TableZone> formers = new NameTrie<>();
   private NameTrie<Claim> claims = new NameTrie<>();
   private NameTrie<List<Caveat>> caveats = new NameTrie<>();
   private Ancestors aboveZones = Ancestors.NONE;
@@ -120,13 +125,16 @@ public final class ZoneTables implements ZoneEditor {
 
   @Override
   public void install(Zone built, ZoneInfo info, Head head) {
-    add(built.apex(), new Held(((TableZone) built).claimContents(), info, head, built.soa()));
+    add(
+        Slot.of(built.apex()),
+        new Held(((TableZone) built).claimContents(), info, head, built.soa()));
+    supersede(built.apex());
   }
 
   @Override
   public @Nullable Revision revise(Name apex) {
     requireOwner.run();
-    Held zone = held.get(apex);
+    Held zone = held.get(Slot.of(apex));
     if (zone == null || !zone.contents.summary().whole()) {
       return null;
     }
@@ -136,7 +144,7 @@ public final class ZoneTables implements ZoneEditor {
   @Override
   public Revision revisePartial(Name apex) {
     requireOwner.run();
-    return revise(requireNonNull(held.get(apex)));
+    return revise(requireNonNull(held.get(Slot.of(apex))));
   }
 
   private Revision revise(Held zone) {
@@ -152,30 +160,81 @@ public final class ZoneTables implements ZoneEditor {
       throw new IllegalStateException(revision.apex() + " changed under a draft");
     }
     revision.close();
-    Held zone = requireNonNull(held.get(revision.apex()));
+    Held zone = requireNonNull(held.get(Slot.of(revision.apex())));
     zone.revision = null;
-    written(revision.apex(), zone.contents.takeWritten());
+    written(Slot.of(revision.apex()), zone.contents.takeWritten());
     zone.soa = soa;
     zone.head = head;
-    changed.merge(revision.apex(), zone.info.withheld(), Boolean::logicalOr);
+    changed.merge(Slot.of(revision.apex()), zone.info.withheld(), Boolean::logicalOr);
     snapshot = null;
   }
 
   @Override
   public void installPartial(Name apex, ZoneInfo info, Head head) {
-    add(apex, new Held(Contents.empty(apex, false, ShardImage.Room.BUSY), info, head, null));
+    add(
+        Slot.of(apex),
+        new Held(Contents.empty(apex, false, ShardImage.Room.BUSY), info, head, null));
   }
 
   @Override
   public void remove(Name apex) {
-    requireOwner.run();
-    Held old = held.remove(apex);
+    remove(Slot.of(apex));
+  }
+
+  private void remove(Slot slot) {
+    Held old = takeOut(slot);
     if (old != null) {
-      old.unrevised().writer().retire();
-      untidy.remove(apex);
-      changes.changed(apex);
-      changed.put(apex, true);
+      old.contents.writer().retire();
+    }
+  }
+
+  private @Nullable Held takeOut(Slot slot) {
+    requireOwner.run();
+    Held old = held.remove(slot);
+    if (old != null) {
+      var _ = old.unrevised();
+      if (!slot.former()) {
+        untidy.remove(slot.apex());
+      }
+      changes.changed(slot);
+      changed.put(slot, true);
       snapshot = null;
+    }
+    return old;
+  }
+
+  @Override
+  public void makeFormer(Name apex) {
+    Zone zone = freeze().get(apex);
+    if (zone == null
+        || zone.whole()
+        || zone.size() == 0
+        || !requireNonNull(held.get(Slot.of(apex))).isShown()) {
+      return;
+    }
+    long confirmedAt = freeze().confirmedAt(zone);
+    Held old = requireNonNull(takeOut(Slot.of(apex)));
+    old.info = old.info.withConfirmedAt(confirmedAt);
+    add(new Slot(apex, true), old);
+    installPartial(apex, zone.info(), zone.head());
+  }
+
+  @Override
+  public void dropFormer(Name apex, Name name) {
+    Slot slot = new Slot(apex, true);
+    if (hold(slot, name, null).summary().size() == 0) {
+      remove(slot);
+    }
+  }
+
+  @Override
+  public void removeFormer(Name apex) {
+    remove(new Slot(apex, true));
+  }
+
+  private void supersede(Name apex) {
+    if (requireNonNull(held.get(Slot.of(apex))).isShown()) {
+      removeFormer(apex);
     }
   }
 
@@ -183,14 +242,19 @@ public final class ZoneTables implements ZoneEditor {
   public void put(Name apex, Name owner, List<Rr> records) {
     Contents contents = change(apex).unrevised().noting();
     contents.put(owner, Records.pack(records), scratch);
-    written(apex, contents.takeWritten());
+    written(Slot.of(apex), contents.takeWritten());
   }
 
   @Override
   public void hold(Name apex, Name name, @Nullable Verdict verdict) {
-    Contents contents = change(apex).unrevised().noting();
+    var _ = hold(Slot.of(apex), name, verdict);
+  }
+
+  private Contents hold(Slot slot, Name name, @Nullable Verdict verdict) {
+    Contents contents = change(slot).unrevised().noting();
     contents.hold(name, verdict);
-    written(apex, contents.takeWritten());
+    written(slot, contents.takeWritten());
+    return contents;
   }
 
   @Override
@@ -198,6 +262,7 @@ public final class ZoneTables implements ZoneEditor {
     Held zone = change(apex);
     zone.soa = soa;
     zone.head = head;
+    supersede(apex);
   }
 
   @Override
@@ -213,18 +278,21 @@ public final class ZoneTables implements ZoneEditor {
   public void withhold(Name apex, Behind reason, boolean holds) {
     Held zone = change(apex);
     zone.info = zone.info.with(reason, holds);
+    supersede(apex);
   }
 
   @Override
   public void bar(Name apex, boolean barred) {
     Held zone = change(apex);
     zone.info = zone.info.withBarred(barred);
+    supersede(apex);
   }
 
   @Override
   public void setUnsound(Name apex, boolean unsound) {
     Held zone = change(apex);
     zone.info = zone.info.withUnsound(unsound);
+    supersede(apex);
   }
 
   @Override
@@ -275,9 +343,9 @@ public final class ZoneTables implements ZoneEditor {
     snapshot = null;
   }
 
-  private void written(Name apex, WrittenEntries entries) {
+  private void written(Slot slot, WrittenEntries entries) {
     editedBytes += entries.bytes();
-    changes.written(apex, entries);
+    changes.written(slot, entries);
   }
 
   @Override
@@ -314,8 +382,8 @@ public final class ZoneTables implements ZoneEditor {
           }
 
           @Override
-          public void remove(Name apex) {
-            ZoneTables.this.remove(apex);
+          public void remove(Slot slot) {
+            ZoneTables.this.remove(slot);
           }
 
           @Override
@@ -323,7 +391,7 @@ public final class ZoneTables implements ZoneEditor {
             if (replaced) {
               add(next, Contents.empty(next.apex(), next.summary().whole(), ShardImage.Room.BUSY));
             }
-            Held zone = change(next.apex());
+            Held zone = change(next.slot());
             zone.unrevised().setSummary(next.summary());
             zone.info = next.info();
             zone.head = next.head();
@@ -409,9 +477,9 @@ public final class ZoneTables implements ZoneEditor {
     snapshot = null;
     freeze();
     for (SavedZones.Loaded zone : saved.zones()) {
-      Name apex = zone.description().apex();
-      if (!drafted.changed.containsKey(apex)) {
-        requireNonNull(zones.get(apex.wire(), 0, apex.length())).savedAs = zone.savedAs();
+      Slot slot = zone.description().slot();
+      if (!drafted.changed.containsKey(slot)) {
+        requireNonNull(freeze().at(slot)).savedAs = zone.savedAs();
       }
     }
   }
@@ -424,8 +492,9 @@ public final class ZoneTables implements ZoneEditor {
 
   /** Returns whether the zone is now tidy. */
   private boolean tidy(Name apex, Tidier tidier) {
-    Held zone = requireNonNull(held.get(apex));
-    if (changed.containsKey(apex) || (zone.revision != null && zone.revision.hasChanges())) {
+    Held zone = requireNonNull(held.get(Slot.of(apex)));
+    if (changed.containsKey(Slot.of(apex))
+        || (zone.revision != null && zone.revision.hasChanges())) {
       return false;
     }
     TableWriter writer = zone.unrevised().writer();
@@ -440,12 +509,16 @@ public final class ZoneTables implements ZoneEditor {
     if (snapshot == null) {
       // Removing one by one costs nothing for the room that a large batch left in the set.
       for (var rest = changed.entrySet().iterator(); rest.hasNext(); rest.remove()) {
-        Map.Entry<Name, Boolean> change = rest.next();
-        Name apex = change.getKey();
+        Map.Entry<Slot, Boolean> change = rest.next();
+        Name apex = change.getKey().apex();
+        if (change.getKey().former()) {
+          freezeFormer(change.getKey());
+          continue;
+        }
         if (change.getValue()) {
           listener.accept(apex);
         }
-        Held zone = held.get(apex);
+        Held zone = held.get(Slot.of(apex));
         if (zone != null && Tidier.mayBeDue(zone.contents.writer())) {
           untidy.computeIfAbsent(apex, _ -> new Tidier(zone.contents.writer()));
         }
@@ -453,16 +526,31 @@ public final class ZoneTables implements ZoneEditor {
         if ((zone == null) != (before == null)) {
           aboveZones = zone == null ? aboveZones.without(apex) : aboveZones.with(apex);
         }
-        TableZone after = zone == null ? null : zone.freeze();
+        TableZone after = zone == null ? null : zone.freeze(false);
         partialBytes += heldBytes(after) - heldBytes(before);
         zones = zones.with(apex, after);
       }
       confirmationsShared = true;
       snapshot =
           new TableZones(
-              zones, claims, caveats, confirmations, aboveZones, aboveClaims, partialBytes);
+              zones,
+              formers,
+              claims,
+              caveats,
+              confirmations,
+              aboveZones,
+              aboveClaims,
+              partialBytes);
     }
     return snapshot;
+  }
+
+  private void freezeFormer(Slot slot) {
+    Name apex = slot.apex();
+    Held zone = held.get(slot);
+    TableZone after = zone == null ? null : zone.freeze(true);
+    partialBytes += heldBytes(after) - heldBytes(formers.get(apex.wire(), 0, apex.length()));
+    formers = formers.with(apex, after);
   }
 
   private static long heldBytes(@Nullable TableZone zone) {
@@ -477,24 +565,28 @@ public final class ZoneTables implements ZoneEditor {
   }
 
   private void add(Description zone, Contents contents) {
-    add(zone.apex(), new Held(contents, zone.info(), zone.head(), zone.soa()));
+    add(zone.slot(), new Held(contents, zone.info(), zone.head(), zone.soa()));
   }
 
-  private void add(Name apex, Held zone) {
-    remove(apex);
-    held.put(apex, zone);
-    changes.replaced(zone.contents.writer().latest());
-    change(apex);
+  private void add(Slot slot, Held zone) {
+    remove(slot);
+    held.put(slot, zone);
+    changes.replaced(slot, zone.contents.writer().latest());
+    change(slot);
   }
 
   private Held change(Name apex) {
+    return change(Slot.of(apex));
+  }
+
+  private Held change(Slot slot) {
     requireOwner.run();
-    Held zone = held.get(apex);
+    Held zone = held.get(slot);
     if (zone == null) {
-      throw new IllegalArgumentException("no zone " + apex + " is held");
+      throw new IllegalArgumentException("no zone " + slot.apex() + " is held");
     }
-    changed.put(apex, true);
-    changes.changed(apex);
+    changed.put(slot, true);
+    changes.changed(slot);
     snapshot = null;
     return zone;
   }

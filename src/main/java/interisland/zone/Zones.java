@@ -18,6 +18,18 @@ public interface Zones {
   @Nullable Zone get(Name apex);
 
   /**
+   * The partial replica that had this apex, while some of its names await their successors. It is
+   * none of {@link #all}, and only ages and loses names. See {@code lookup.StandIns}.
+   */
+  default @Nullable Zone former(Name apex) {
+    return former(apex.wire(), 0, apex.length());
+  }
+
+  @Nullable Zone former(byte[] name, int from, int to);
+
+  Collection<Zone> formers();
+
+  /**
    * The zone with the longest apex at or above the name, unless a longer claim lies between them.
    */
   default @Nullable Zone enclosing(Name name) {
@@ -56,14 +68,20 @@ public interface Zones {
   /** The time of the origin's last heartbeat that was caught up with, {@link #ALWAYS}, or 0. */
   long confirmedAt(String origin);
 
-  /** The zone's age at a mission time. */
-  default long ageMs(Zone zone, long now) {
+  /** The time from which the zone's age runs, or {@link #ALWAYS}. */
+  default long confirmedAt(Zone zone) {
     long time = zone.info().confirmedAt();
     if (time == ZoneInfo.WITH_ORIGIN) {
-      time = confirmedAt(zone.info().origin());
-    } else if (time == ZoneInfo.WITH_REPLIES) {
-      time = confirmedAt(ZoneInfo.replySource(zone.info().origin()));
+      return confirmedAt(zone.info().origin());
     }
+    return time == ZoneInfo.WITH_REPLIES
+        ? confirmedAt(ZoneInfo.replySource(zone.info().origin()))
+        : time;
+  }
+
+  /** The zone's age at a mission time. */
+  default long ageMs(Zone zone, long now) {
+    long time = confirmedAt(zone);
     return time == ALWAYS ? 0 : ageMs(zone, time, now);
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
 import interisland.external.xfr.ScriptedDialer;
@@ -15,7 +14,6 @@ import interisland.external.xfr.Server;
 import interisland.node.config.Scenario;
 import interisland.node.gateway.Island;
 import interisland.zone.Zones;
-import interisland.zone.file.RecordText;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
 import java.util.List;
@@ -25,8 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.xbill.DNS.Flags;
-import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
@@ -88,7 +84,11 @@ class ChangedZonesTest {
       assertThat(NAMES).allMatch(name -> zones(island).get(home).verdict(name) != null);
     }
     resolveTo("192.0.2.2");
-    await(() -> NAMES.stream().allMatch(name -> lookUp("rover", name).records().toString().contains("192.0.2.2")));
+    await(
+        () ->
+            NAMES.stream()
+                .allMatch(
+                    name -> lookUp("rover", name).records().toString().contains("192.0.2.2")));
   }
 
   @Test
@@ -115,7 +115,11 @@ class ChangedZonesTest {
     give("+com.");
     preload();
     give("-com.");
-    await(() -> ISLANDS.stream().allMatch(island -> zones(island).formers().isEmpty() && zones(island).get(COM) == null));
+    await(
+        () ->
+            ISLANDS.stream()
+                .allMatch(
+                    island -> zones(island).formers().isEmpty() && zones(island).get(COM) == null));
   }
 
   @Test
@@ -125,7 +129,7 @@ class ChangedZonesTest {
     preload();
     dialer.script = _ -> List.of();
 
-    order("earth", open(COM, new Server("10.0.0.55", 53, null)));
+    order("earth", open(COM, Servers.INTERNET));
     world.run(10 * SECOND);
 
     assertThat(NAMES).allMatch(name -> lookUp("earth", name).status() == Answer.Status.MISS);
@@ -142,7 +146,8 @@ class ChangedZonesTest {
   private long missed(String island) {
     Zones zones = zones(island);
     return NAMES.stream()
-        .filter(name -> Lookup.answer(zones, name, Type.A, world.now()).status() == Answer.Status.MISS)
+        .filter(
+            name -> Lookup.answer(zones, name, Type.A, world.now()).status() == Answer.Status.MISS)
         .count();
   }
 
@@ -157,7 +162,9 @@ class ChangedZonesTest {
   private void give(String orders) {
     for (String each : orders.split(" ", -1)) {
       Name apex = Name.of(each.substring(1));
-      order("earth", each.startsWith("+") ? open(apex, Servers.RESOLVER) : new OutsideCommand.Close(apex));
+      order(
+          "earth",
+          each.startsWith("+") ? open(apex, Servers.RESOLVER) : new OutsideCommand.Close(apex));
     }
   }
 
@@ -166,17 +173,7 @@ class ChangedZonesTest {
   }
 
   private void resolveTo(String address) {
-    dialer.script =
-        request -> {
-          var question = request.getQuestion();
-          List<Rr> records =
-              question.getType() == Type.A
-                  ? List.of(RecordText.parse(question.getName() + " 86400 IN A " + address))
-                  : List.of();
-          Message reply = ScriptedDialer.reply(request, Rcode.NOERROR, records);
-          reply.getHeader().setFlag(Flags.RA);
-          return List.of(reply);
-        };
+    dialer.script = request -> List.of(Servers.address(request, address));
   }
 
   private Answer lookUp(String island, Name name) {

@@ -5,6 +5,7 @@ import interisland.dns.Rr;
 import interisland.external.xfr.Dialer;
 import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
+import interisland.zone.file.RecordText;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -19,12 +20,14 @@ import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /**
- * The ordinary DNS servers beside each island: a primary, and a resolver that passes every query to
- * the island's own gateways. Their addresses only tell them apart, and no socket is opened.
+ * The ordinary DNS servers beside each island: a primary, a resolver that passes every query to the
+ * island's own gateways, and one that has an address for every name. Their addresses only tell them
+ * apart, and no socket is opened.
  */
 final class Servers {
   static final Server PRIMARY = new Server("10.0.0.53", 53, null);
   static final Server RESOLVER = new Server("10.0.0.54", 53, null);
+  static final Server INTERNET = new Server("10.0.0.55", 53, null);
 
   private static final long TIMEOUT_MS = 500;
 
@@ -54,6 +57,8 @@ final class Servers {
             () -> {
               if (server.equals(PRIMARY)) {
                 reply.complete(transfer(Reply.parse(request)).toWire());
+              } else if (server.equals(INTERNET)) {
+                reply.complete(address(Reply.parse(request), "192.0.2.1").toWire());
               } else {
                 resolve(site, request, reply);
               }
@@ -66,6 +71,18 @@ final class Servers {
         return overUdp(server, request, false).thenApply(reader::test);
       }
     };
+  }
+
+  /** The reply of a resolver to which every name has this address, and nothing else. */
+  static Message address(Message request, String address) {
+    var question = request.getQuestion();
+    List<Rr> records =
+        question.getType() == Type.A
+            ? List.of(RecordText.parse(question.getName() + " 86400 IN A " + address))
+            : List.of();
+    Message reply = ScriptedDialer.reply(request, Rcode.NOERROR, records);
+    reply.getHeader().setFlag(Flags.RA);
+    return reply;
   }
 
   /** An IXFR is answered with the whole zone. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.state.Command;
 import interisland.dns.Name;
-import interisland.dns.Rr;
 import interisland.dns.ZonePattern;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
@@ -16,7 +15,6 @@ import interisland.node.config.Scenario;
 import interisland.node.gateway.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
-import interisland.zone.file.RecordText;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.xbill.DNS.Flags;
-import org.xbill.DNS.Message;
-import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
 /** Earth has the resolver. Luna and a hub are its neighbours, and a rover is behind the hub. */
@@ -52,7 +47,7 @@ class SharedNamesTest {
     }
     world = new World(blueprint, 1);
     ScriptedDialer dialer = new ScriptedDialer();
-    dialer.script = request -> List.of(resolve(request));
+    dialer.script = request -> List.of(Servers.address(request, "192.0.2.1"));
     world.starting =
         machine -> {
           machine.gateway().callOut(dialer);
@@ -187,17 +182,6 @@ class SharedNamesTest {
     }
 
     await(() -> holds(island, own));
-  }
-
-  private static Message resolve(Message request) {
-    var question = request.getQuestion();
-    List<Rr> records =
-        question.getType() == Type.A
-            ? List.of(RecordText.parse(question.getName() + " 86400 IN A 192.0.2.1"))
-            : List.of();
-    Message reply = ScriptedDialer.reply(request, Rcode.NOERROR, records);
-    reply.getHeader().setFlag(Flags.RA);
-    return reply;
   }
 
   private void open(boolean share) {

@@ -138,6 +138,10 @@ final class Trial {
     if (forSharing.nextInt(STORY_ODDS) == 0) {
       stories.add(new Sharing(new SideZones(this, forSharing)));
     }
+    SplittableRandom forResolving = new SplittableRandom(37 * seed).split();
+    if (forResolving.nextInt(STORY_ODDS) == 0) {
+      stories.add(new Resolving(new SideZones(this, forResolving)));
+    }
     trustedHubs =
         seed % UNTRUSTING_EVERY == 0
             ? Set.of()

@@ -528,7 +528,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     if (known == null && rehoming.isUnderWay(apex)) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
-          "the names of the removed resolver for " + apex + " are still being handed over; try again in a minute");
+          "the names of the removed resolver for "
+              + apex
+              + " are still being handed over; try again in a minute");
     }
     if (known == null && zones.size() >= MAX_WAYS) {
       throw new Refusal(
@@ -567,7 +569,8 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
     WayOut way = Objects.requireNonNull(ways.put(apex, null));
     troubles.put(apex, null);
     Zone last = zone.zone();
-    boolean hasHeir = zones.keySet().stream().anyMatch(other -> apex.isWithin(other) || other.isWithin(apex));
+    boolean hasHeir =
+        zones.keySet().stream().anyMatch(other -> apex.isWithin(other) || other.isWithin(apex));
     if (hasHeir) {
       replica.zones().makeFormer(apex);
     }

@@ -130,7 +130,8 @@ final class Rehoming {
     }
     Entry known = home.entry(name);
     if (known != null && !known.abandoned()) {
-      home.note(name, entry.rank().weight() < known.rank().weight() ? known.with(entry.rank()) : known);
+      home.note(
+          name, entry.rank().weight() < known.rank().weight() ? known.with(entry.rank()) : known);
     } else {
       home.note(name, entry.settled(false));
     }

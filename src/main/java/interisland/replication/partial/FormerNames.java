@@ -18,9 +18,9 @@ import java.util.Optional;
 import java.util.Queue;
 
 /**
- * Empties the {@linkplain Zones#former former} replicas. A name leaves one once its new zone answers
- * for it, or nothing is to bring it there. The leader walks them for such names. The state loop owns
- * it.
+ * Empties the {@linkplain Zones#former former} replicas. A name leaves one once its new zone
+ * answers for it, or nothing is to bring it there. The leader walks them for such names. The state
+ * loop owns it.
  */
 final class FormerNames {
   private static final int AT_ONCE = 500;
@@ -99,7 +99,9 @@ final class FormerNames {
     }
     if (expiry.holdings().get(held) != null) {
       // The name becomes a wish, since the origin may no longer know that it is held.
-      return zones.get(held.apex()) == null ? Optional.of(() -> expiry.lost(held)) : Optional.empty();
+      return zones.get(held.apex()) == null
+          ? Optional.of(() -> expiry.lost(held))
+          : Optional.empty();
     }
     return wishes.get(name) == null || wishes.tries(name) == Wishes.MAX_TRIES
         ? Optional.of(drop)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>the partial replica whose place a full copy has taken, while the copy is behind it;
- *   <li>a resolver's zone that has been removed, while another resolver's has the name;
+ *   <li>a partial replica whose zone has been removed, while another partial one has the name;
  *   <li>a partial zone above, from which the name's zone was split. The new zone may well have
  *       names that this one denies or makes from a wildcard, so only a name's own records count.
  * </ul>
@@ -30,7 +30,9 @@ public final class StandIns {
         : of(zones, home, name.wire(), name.length());
   }
 
-  /** For a name that {@code home} cannot answer. It allocates nothing unless there is a candidate. */
+  /**
+   * For a name that {@code home} cannot answer. It allocates nothing unless there is a candidate.
+   */
   static @Nullable Zone of(Zones zones, Zone home, byte[] name, int length) {
     if (home.info().barred() || home.info().unsound()) {
       return null;
@@ -40,7 +42,7 @@ public final class StandIns {
       Zone former = zones.former(name, at, length);
       if (former != null
           && isOfOneOrigin(home, former)
-          && (at == homeAt || (Delegations.isResolvers(former) && mayResolve(home)))
+          && (at == homeAt || (!home.whole() && !home.info().behind()))
           && former.verdict(Name.fromWire(name, 0)) != null) {
         return former;
       }
@@ -66,10 +68,6 @@ public final class StandIns {
     return verdict != null
         && verdict.kind() == Verdict.Kind.EXISTS
         && verdict.wildcardEncloser() == 0;
-  }
-
-  private static boolean mayResolve(Zone zone) {
-    return !zone.whole() && !zone.info().behind() && (zone.soa() == null || Delegations.isResolvers(zone));
   }
 
   private static boolean isShown(Zone zone) {

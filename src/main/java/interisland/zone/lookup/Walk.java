@@ -568,7 +568,8 @@ final class Walk {
       Zones zones, Zone zone, ChainStep link, int type, boolean everySet) {
     Kind kind = find(zone, link);
     if (kind == null) {
-      return Status.MISS;
+      Zone standIn = StandIns.of(zones, zone, link.name, link.length);
+      return standIn == null ? Status.MISS : read(zones, standIn, link, type, everySet);
     }
     if (!zone.whole()) {
       link.readNotes(type, now, zones, zone);

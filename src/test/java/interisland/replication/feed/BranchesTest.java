@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Delta;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
@@ -152,11 +153,12 @@ class BranchesTest {
     sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("hub"));
     earth.edit(ZONE);
     hold(false);
+    Rr shown = ceres.zone(ZONE).soa();
     subscribe(ceres, ZONE);
     sea.run(10_000);
     Head held = hub.zone(ZONE).head();
     assertThat(ceres.zone(ZONE).head()).isEqualTo(held);
-    assertThat(status(ceres)).isEqualTo(Status.MISS);
+    assertOnlyTheNamesAnswer(shown);
 
     unheard(
         () -> {
@@ -168,7 +170,7 @@ class BranchesTest {
 
     if (rolledBack) {
       assertThat(ceres.zone(ZONE)).extracting(Zone::head).isEqualTo(held);
-      assertThat(status(ceres)).isEqualTo(Status.MISS);
+      assertOnlyTheNamesAnswer(shown);
       ceres.order(new FeedCommand.Adopt("earth"));
     }
     assertThat(ceres.zone(ZONE)).isNull();
@@ -273,10 +275,11 @@ class BranchesTest {
     earth.edit(ZONE);
     sea.run(5000);
     assertThat(ceres.zone(ZONE).soa()).isEqualTo(earth.zone(ZONE).soa());
+    Rr shown = ceres.zone(ZONE).soa();
     subscribe(ceres, ZONE);
     sea.run(10_000);
     assertThat(ceres.zone(ZONE).whole()).isTrue();
-    assertThat(status(ceres)).isEqualTo(Status.MISS);
+    assertOnlyTheNamesAnswer(shown);
 
     if (madeAfterRollback >= 0) {
       rollBack.run();
@@ -286,11 +289,11 @@ class BranchesTest {
     sea.network.open = (_, _) -> true;
     sea.run(200_000);
     if (madeAfterRollback >= 0) {
-      assertThat(status(ceres)).isEqualTo(Status.MISS);
+      assertOnlyTheNamesAnswer(shown);
       assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
       earth.edit(ZONE);
       sea.run(70_000);
-      assertThat(status(ceres)).isEqualTo(Status.MISS);
+      assertOnlyTheNamesAnswer(shown);
       assertThat(ceres.alarms()).singleElement().asString().startsWith("forked-history");
       ceres.order(new FeedCommand.Adopt("earth"));
     }
@@ -572,6 +575,14 @@ class BranchesTest {
 
   private void silenceEarthAtCeres() {
     sea.network.lost = sent -> sent.from().equals("earth") && sent.to().equals("ceres");
+  }
+
+  /** The copy is withheld, and the names that it replaced answer as they did. */
+  private void assertOnlyTheNamesAnswer(Rr shown) {
+    assertThat(ceres.zone(ZONE).info().withheld()).isTrue();
+    assertThat(Lookup.answer(ceres.zones(), HOST, Type.A, sea.now()).zones())
+        .singleElement()
+        .matches(source -> !source.zone().whole() && shown.equals(source.zone().soa()));
   }
 
   private Status status(Island island) {

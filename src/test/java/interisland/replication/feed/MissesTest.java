@@ -3,7 +3,6 @@ package interisland.replication.feed;
 import static interisland.ticket.Island.desk;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -107,7 +106,7 @@ class MissesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"earth.", "*.earth."})
-  void theNamesOfARemovedZoneMissUntilTheZoneAboveHasCaughtUp(String alsoWhole) {
+  void aRemovedZonesNamesAreNotDeniedWhileTheZoneAboveCatchesUp(String alsoWhole) {
     Name name = Name.of("host1.shop.earth");
     earth.add("shop.earth", 3);
     mars.order(new FeedCommand.Subscribe(Archipelago.patterns("earth.", alsoWhole)));
@@ -125,9 +124,14 @@ class MissesTest {
     Supplier<Answer.Status> status =
         () -> Lookup.answer(mars.zones(), name, Type.A, sea.now()).status();
 
-    assertThat(sea.scheduler.runUntil(() -> status.get() != Answer.Status.OK, 60_000)).isTrue();
-    assertThat(status.get()).isEqualTo(Answer.Status.MISS);
+    boolean fetched = !mars.zone("shop.earth").whole();
+    assertThat(sea.scheduler.runUntil(() -> mars.zone("shop.earth").soa() == null, 60_000))
+        .isTrue();
+    assertThat(status.get()).isEqualTo(fetched ? Answer.Status.OK : Answer.Status.MISS);
     mars.restart();
+    if (fetched) {
+      assertThat(sea.scheduler.runUntil(() -> status.get() != Answer.Status.OK, 200_000)).isFalse();
+    }
     mars.replica.await(
         desk.issue(
             new Requester(InetAddress.getLoopbackAddress(), "in the drain"), name, Type.A, false));
@@ -298,7 +302,6 @@ class MissesTest {
   }
 
   @Test
-  @KnownBug("KO5")
   void aHeldNameStaysAsACopyLandsThatIsBehindIt() {
     earth.edit("earth", 100, 10, 250);
     sea.run(70_000);
@@ -321,6 +324,6 @@ class MissesTest {
     sea.run(2000);
     earth.edit("earth");
 
-    assertThat(sea.scheduler.runUntil(() -> serial() == -1, 30_000)).as("KO5").isFalse();
+    assertThat(sea.scheduler.runUntil(() -> serial() == -1, 30_000)).isFalse();
   }
 }

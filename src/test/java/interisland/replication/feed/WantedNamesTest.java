@@ -221,6 +221,41 @@ class WantedNamesTest {
     assertThat(status(WWW, Type.A)).isEqualTo(Status.OK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void noNameMissesAtAnyMomentOfASplitOrAMerge(boolean split, boolean busy) {
+    String[] names =
+        IntStream.range(0, 3000).mapToObj("n%d.lab.earth."::formatted).toArray(String[]::new);
+    String[] records =
+        Stream.of(names).map(name -> name + " 60 IN A 10.0.0.1").toArray(String[]::new);
+    earth.change("earth.", List.of(), records);
+    if (!split) {
+      install("lab.earth.", MockSigner.UNSIGNED, records);
+    }
+    preload(names);
+    contact();
+    sea.network.bytesPerSecond = 500;
+
+    if (split) {
+      install("lab.earth.", MockSigner.UNSIGNED, records);
+    } else {
+      earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
+    }
+    for (int step = 0; step < 400; step++) {
+      if (busy) {
+        earth.edit("earth.");
+      }
+      sea.run(300);
+      assertThat(names).allMatch(name -> status(name, Type.A) == Status.OK);
+    }
+
+    sea.network.bytesPerSecond = 1_000_000;
+    contact();
+    Zone home = mars.zone(split ? "lab.earth." : "earth.");
+    assertThat(names).allMatch(name -> home.verdict(Name.of(name)) != null);
+    assertThat(mars.zones().formers()).isEmpty();
+  }
+
   @Test
   void aNameOfAWholeZoneFollowsASplit() {
     earth.change("earth.", List.of(), ADDRESS);

@@ -288,6 +288,9 @@ public final class Heartbeats {
     if (successor == null && !newEpoch && remnants.outlasts(feed, apex, listTime(feed))) {
       return false;
     }
+    if (!newEpoch && zone != null && zone.info().origin().equals(feed.origin)) {
+      context.editor().makeFormer(apex); // another zone may have its names
+    }
     if (zone == null || !zone.whole() || successor == null || !feed.wants(apex)) {
       replicas.remove(feed, apex);
     }

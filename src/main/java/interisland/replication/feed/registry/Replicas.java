@@ -390,6 +390,9 @@ public final class Replicas {
             .with(Behind.FEED, !confirmed)
             // Sequences say nothing about two sides of a fork, so their serials must be compared.
             .withBarred(old.info().barred() || feed.forks.hasNumber(id));
+    if (sameHistory && !info.barred()) {
+      context.editor().makeFormer(listing.apex()); // held names answer until the copy is shown
+    }
     if (holding == null) {
       context.ledger().goOn(copy, info, head);
     } else {

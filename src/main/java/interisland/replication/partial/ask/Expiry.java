@@ -188,7 +188,7 @@ public record Expiry(StateContext replica, Holdings holdings, Function<String, O
   }
 
   /** A reply has dropped the name. Unless this island let go of it, it is to come again. */
-  void lost(HeldName held) {
+  public void lost(HeldName held) {
     Holding holding = holdings.get(held);
     Wishes wishes = new Wishes(replica.store());
     if (holding != null
