@@ -8,7 +8,7 @@ Script: `merged_zone_is_denied_in_a_drain`. Found by the independent check of th
 
 **Fix.** `Remnants`. In format 4, a dropped zone leaves an empty partial replica while the whole zone above is behind that list. Its names get tickets.
 
-**Test.** `MissesTest.theNamesOfARemovedZoneMissUntilTheZoneAboveHasCaughtUp`, with a whole child and a partial one. Without the fix the name got NXDOMAIN.
+**Test.** `MissesTest.aRemovedZonesNamesAreNotDeniedWhileTheZoneAboveCatchesUp`, with a whole child and a partial one. Without the fix the name got NXDOMAIN.
 
 **Cost.** Names of a removed or hidden zone miss, and are not denied, until the zone above has caught up.
 

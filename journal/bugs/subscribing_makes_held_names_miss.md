@@ -12,7 +12,7 @@
 
 **Cost.** One more copy is made and sealed.
 
-**Left.** [KO5](held-names-miss-as-a-copy-lands.md) stays open for a copy that a reply overtakes, and by reading for an old copy that a hub has kept.
+**Left.** [KO5](held-names-miss-as-a-copy-lands.md) stayed open until 0.8 for a copy that a reply overtakes, and by reading for an old copy that a hub has kept.
 
 ## What an independent check then tried
 

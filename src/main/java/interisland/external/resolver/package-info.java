@@ -2,11 +2,14 @@
 ///
 /// # Room
 ///
-/// At `--max-names`, the first names to be pushed out are those of the hosts that ask most, oldest
-/// first. Preloaded names go last. A name is also dropped when no island holds it and this one has
+/// At `--max-names`, the first names to be pushed out are those of hosts that flood the resolver,
+/// down to a small share. Then go the longest unused, and preloaded names last. A name is also dropped when no island holds it and this one has
 /// not used it for 45 days. A name costs about 120 bytes on each gateway that holds it, and 110
 /// more at the resolver's leader, all off the heap. The limit is usually the resolver, which is
-/// asked for every type of every name four times in the staleness bound. So give
+/// asked for every type of every name four times in the staleness bound.
+///
+/// When a resolver is added below another, or removed, its names go to the one that has them now,
+/// as `Rehoming` describes.
 ///
 /// # When the resolver fails
 ///
@@ -41,8 +44,8 @@
 /// islands:
 ///
 /// - An answer that consists of the override's records is not stored. Nor is one of its earlier
-///   records, for their TTL and one day more. If the real name moves to such an address, its old
-///   one is served with the stale mark for that long.
+///   records, for their TTL and one day more. If the real name moves to such an address, that type
+///   fails for that long once the override has ended.
 /// - `override set` therefore fetches the real name first, for up to 3 s. If that fails, other
 ///   islands' tickets for it end as `refused`.
 /// - If you pin a name to its real address, other islands keep that address. It stays fresh while

@@ -107,8 +107,9 @@
 /// # Changes and restores
 ///
 /// - The origin adds, replaces or removes a zone: Held names move to whichever zone now encloses
-///   them. Those of a whole zone need a round trip for that.
-/// - A partial zone becomes whole: The subscription to each fetched name ends when the name next
+///   them. Their old zone answers meanwhile, as `StandIns` describes. Those of a whole zone need a
+///   round trip.
+/// - A partial zone becomes whole: Its names answer until the copy has caught up with them. The subscription to each fetched name ends when the name next
 ///   changes, and begins again if the zone turns partial. A change of 32 KiB or more then comes
 ///   only in the zone's delta, once the origin knows that the zone is whole there.
 /// - A whole zone becomes partial: The names that were fetched or preloaded, also those preloaded
