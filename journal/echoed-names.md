@@ -18,7 +18,7 @@ A resolver may forward a name back to a gateway, and so only repeat what is held
 | Store the mark, and wait for the probe unless the last one failed. | Built first, in f717c7f7. An independent check held 300 aliases whose servers drop the probe. Each took a look's place for one timeout under each leader, and a sound name beside them missed its change for over 60 s. With 0.6 it took 5 s. |
 | **Store the mark in the name's row, and never wait.** | Chosen. |
 
-The probe goes on the side, as before. When it finds a gateway, the mark is stored and the name is looked at again at once. So the first echo still confirms the name, until its probe is back.
+The probe goes on the side, as before. When it finds a gateway, the mark is stored and the name is looked at again at once. The first echo [no longer confirms the name](bugs/first_echo_confirms_a_name.md) meanwhile.
 
 A gateway always answers the probe. So if looks succeed while three probes in a row fail, over longer than a cache may keep the gateway's answer, the replies are not a gateway's. The mark is then cleared. A new leader counts anew.
 

@@ -24,4 +24,4 @@ At a resolver's island, `Rehoming` moves the names 500 at a time, with their ran
 
 **Cost.** A removed zone's fetched names answer until the origin's reply comes, where they used to miss. A former zone takes its memory until then. Checkpoints gain a flag, and the zones' changes a kind.
 
-**Not covered.** Names of a zone that was held whole still need a round trip after a split or a merge. A denial misses while its zone is being split. If an apex is removed and added again between two contacts, its names miss from the new zone's first seal until they are sent.
+**Not covered.** Names of a zone that was held whole still need a round trip after a split or a merge. A denial misses while its zone is being split. Two changes at one apex within a link's delay can [still lose names for a while](bugs/undone_split_drops_held_names.md).

@@ -1,8 +1,10 @@
 package interisland.simulation;
 
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.external.resolver.OutsideCommand;
 import interisland.external.resolver.WayOut;
+import interisland.zone.Zone;
 import interisland.zone.lookup.Answer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,14 +13,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Islands pin outside names, while a resolver below the one that has them is added and removed. A
- * gateway that has answered a pinned name never misses it, unless some island was restored.
+ * gateway that has answered a pinned name never misses it. Restores are excepted, and so is an
+ * island that is two such changes behind, which is the known bug KO90.
  */
 final class Resolving implements Story {
   private static final int NAMES = 6;
   private static final long LOOK_MS = 20;
+  private static final int CHANGE_ODDS = 4;
 
   private final SideZones zones;
   private final Site home;
@@ -29,6 +34,12 @@ final class Resolving implements Story {
 
   /** For each run of a gateway, since one that starts again may be behind for a while. */
   private final Map<Object, Set<Name>> answered = new HashMap<>();
+
+  /** How many changes had been made when each run last had all names from their present zone. */
+  private final Map<Object, Integer> caughtUp = new HashMap<>();
+
+  private int changesOrdered;
+  private int changesMade;
 
   Resolving(SideZones zones) {
     this.zones = zones;
@@ -43,10 +54,15 @@ final class Resolving implements Story {
   public void order() {
     if (zones.own(home, outer).isEmpty()) {
       zones.order(home, open(outer));
-    } else if (zones.own(home, inner).isEmpty()) {
-      zones.order(home, open(inner));
-    } else {
-      zones.order(home, new OutsideCommand.Close(inner));
+    } else if (zones.random.nextInt(CHANGE_ODDS) == 0) {
+      var change = zones.own(home, inner).isEmpty() ? open(inner) : new OutsideCommand.Close(inner);
+      zones
+          .desk(home)
+          .ifPresent(
+              machine -> {
+                changesOrdered++;
+                zones.order(machine, change, () -> changesMade++);
+              });
     }
   }
 
@@ -86,6 +102,13 @@ final class Resolving implements Story {
   }
 
   private void look(Machine machine, Set<Name> before) {
+    if (changesMade == changesOrdered && isCaughtUp(machine)) {
+      caughtUp.put(machine.gateway(), changesMade);
+    }
+    if (!machine.site.equals(home)
+        && changesOrdered - caughtUp.getOrDefault(machine.gateway(), 0) > 1) {
+      before.clear();
+    }
     for (Name name : names) {
       Answer answer = SideZones.lookUp(machine, name);
       zones.referee.require(
@@ -96,6 +119,21 @@ final class Resolving implements Story {
         before.add(name);
       }
     }
+  }
+
+  /** Whether the gateway has all the names, at the version that each of the origin's has. */
+  private boolean isCaughtUp(Machine machine) {
+    Rr held = version(machine);
+    return held != null
+        && home.voters().stream()
+            .allMatch(origin -> origin.serves() && held.equals(version(origin)));
+  }
+
+  private @Nullable Rr version(Machine machine) {
+    Zone zone = machine.gateway().island().state().view().zones().enclosing(inner);
+    return zone != null && names.stream().allMatch(name -> zone.verdict(name) != null)
+        ? zone.soa()
+        : null;
   }
 
   private static OutsideCommand open(Name apex) {

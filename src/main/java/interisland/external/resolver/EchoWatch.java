@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * show it. Its <em>probe</em> asks for CNAME, which a gateway denies for any name but an alias, and
  * for the {@link Delegations#echoProbe} of an alias.
  *
- * <p>No look waits for its probe, since servers that drop probes would starve other names. The
- * finding is stored as a mark instead. The state loop owns it.
+ * <p>No look waits for its probe, since servers that drop probes would starve other names. Only its
+ * confirmation does, and the finding is stored as a mark. The state loop owns it.
  */
 final class EchoWatch {
   private static final int QUERIES_AT_ONCE = 4;
@@ -38,6 +38,10 @@ final class EchoWatch {
   private final BiFunction<Name, QueryWindow, CompletableFuture<Inquiry.Part>> askForAlias;
   private final BiConsumer<Name, Boolean> found;
   private final Set<Name> asking = new HashSet<>();
+
+  /** What is put off until a name's probe has ended. */
+  private final Map<Name, Runnable> putOff = new HashMap<>();
+
   private final Map<Name, Failures> failing = new HashMap<>();
 
   /** {@code found} hears whether a name is echoed, whenever its probes show that. */
@@ -69,7 +73,23 @@ final class EchoWatch {
     }
   }
 
+  /**
+   * Confirms a look once its probe has ended without finding a gateway. A probe speaks only for the
+   * look that it followed.
+   */
+  void unlessEchoed(Name name, Runnable confirmation) {
+    if (asking.contains(name)) {
+      putOff.putIfAbsent(name, confirmation);
+    } else {
+      confirmation.run();
+    }
+  }
+
   private void take(Name name, Inquiry.@Nullable Part reply) {
+    Runnable confirmation = putOff.remove(name);
+    if (confirmation != null && (reply == null || !reply.isGateways())) {
+      confirmation.run();
+    }
     if (reply != null) {
       failing.remove(name);
       found.accept(name, reply.isGateways());
@@ -87,11 +107,13 @@ final class EchoWatch {
 
   void forget(Name name) {
     asking.remove(name);
+    putOff.remove(name);
     failing.remove(name);
   }
 
   void close() {
     asking.clear();
+    putOff.clear();
     window.close();
   }
 }

@@ -686,11 +686,26 @@ final class Fetcher {
                 && !closed
                 && !renewal.agesTheZone()
                 && zone.entry(name) != null) {
-              notes.confirm(name, beganAt);
+              confirmUnlessEchoed();
             }
             return failure == null ? next : retry();
           },
           replica.loop());
+    }
+
+    /** A name whose own time has just ended has no earlier confirmation to rest on. */
+    private void confirmUnlessEchoed() {
+      if (notes.confirmedAt(name) == null) {
+        notes.confirm(name, beganAt);
+        return;
+      }
+      echoes.unlessEchoed(
+          name,
+          () -> {
+            if (notes.confirmedAt(name) != null) {
+              notes.confirm(name, beganAt);
+            }
+          });
     }
 
     /**

@@ -3,10 +3,11 @@
 /// # Room
 ///
 /// At `--max-names`, the first names to be pushed out are those of hosts that flood the resolver,
-/// down to a small share. Then go the longest unused, and preloaded names last. A name is also dropped when no island holds it and this one has
-/// not used it for 45 days. A name costs about 120 bytes on each gateway that holds it, and 110
-/// more at the resolver's leader, all off the heap. The limit is usually the resolver, which is
-/// asked for every type of every name four times in the staleness bound.
+/// down to a small share. Then go the longest unused, and preloaded names last. A name is also
+/// dropped when no island holds it and this one has not used it for 45 days. A name costs about 120
+/// bytes on each gateway that holds it, and 110 more at the resolver's leader, all off the heap.
+/// The limit is usually the resolver, which is asked for every type of every name four times in the
+/// staleness bound.
 ///
 /// When a resolver is added below another, or removed, its names go to the one that has them now,
 /// as `Rehoming` describes.

@@ -109,9 +109,10 @@
 /// - The origin adds, replaces or removes a zone: Held names move to whichever zone now encloses
 ///   them. Their old zone answers meanwhile, as `StandIns` describes. Those of a whole zone need a
 ///   round trip.
-/// - A partial zone becomes whole: Its names answer until the copy has caught up with them. The subscription to each fetched name ends when the name next
-///   changes, and begins again if the zone turns partial. A change of 32 KiB or more then comes
-///   only in the zone's delta, once the origin knows that the zone is whole there.
+/// - A partial zone becomes whole: Its names answer until the copy has caught up with them. The
+///   subscription to each fetched name ends when the name next changes, and begins again if the
+///   zone turns partial. A change of 32 KiB or more then comes only in the zone's delta, once the
+///   origin knows that the zone is whole there.
 /// - A whole zone becomes partial: The names that were fetched or preloaded, also those preloaded
 ///   while it was whole, and those to which held aliases lead or that validators need, keep their
 ///   answers and age, until the origin has confirmed their history and sent them again. Other names

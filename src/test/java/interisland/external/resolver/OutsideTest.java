@@ -1621,6 +1621,23 @@ class OutsideTest extends WayOutRig {
   }
 
   @Test
+  void anEchoConfirmsNothingWhileItsProbeWaitsBehindOthers() {
+    open(APEX, 1000, BOUND_MS / 4);
+    List<String> aliases = IntStream.range(0, 900).mapToObj(i -> "a" + i + ".earth.").toList();
+    aliases.forEach(alias -> internet.add(RecordText.parse(alias + " 5 IN CNAME www.earth.")));
+    fetch(earth, aliases.toArray(String[]::new));
+    internet.add(RecordText.parse("echo.earth. 5 IN CNAME www.earth."));
+    fetch(earth, "echo.earth.");
+    dialer.hangs =
+        request -> request.getQuestion().getName().toString().startsWith("_interisland.a");
+    forwardToGateway(Name.of("echo.earth."));
+
+    world.scheduler.runFor(BOUND_MS / 4 + 1000);
+
+    assertThat(earth.lookUp("echo.earth.").stale()).isTrue();
+  }
+
+  @Test
   void anEchoEndsThoughTheRealServersFailTheProbe() {
     holdEcho("echo.earth.", "CNAME www.earth.", Name.of("echo.earth."));
     broken.add("_interisland.echo.earth.");

@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.external.resolver.Outside;
@@ -254,6 +255,30 @@ class WantedNamesTest {
     Zone home = mars.zone(split ? "lab.earth." : "earth.");
     assertThat(names).allMatch(name -> home.verdict(Name.of(name)) != null);
     assertThat(mars.zones().formers()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("KO90")
+  void aNameStaysThoughASplitIsUndoneBeforeItsReplyHasCome() {
+    earth.change("earth.", List.of(), ADDRESS);
+    preload(WWW);
+    contact();
+    sea.network.damage =
+        message -> {
+          sea.network.notBeforeNanos =
+              message.channel() == Transport.Channel.REPLY
+                  ? mars.replica.state.loop().nanos() + 20_000_000_000L
+                  : 0;
+          return message;
+        };
+
+    install("lab.earth.", MockSigner.UNSIGNED, ADDRESS);
+    sea.run(3000);
+    earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
+
+    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) != Status.OK, 60_000))
+        .as("KO90")
+        .isFalse();
   }
 
   @Test
