@@ -12,4 +12,4 @@ J12. Found by reading [the design of probes](../echoed-names.md). **Mended in pa
 
 **Test.** `OutsideTest.anEchoConfirmsNothingWhileItsProbeWaitsBehindOthers`.
 
-**Left.** A name that has an age of its own loses it with the first echo, until the probe is back. A look confirms at once if too many probes wait already. And the probe of an alias of over 242 bytes still misses a forwarded domain that begins in its first 13 bytes.
+**Left.** A name that has an age of its own loses it with the first echo, until the probe is back. A look confirms at once if too many probes wait already. And the probe of an alias of over 242 bytes still misses a forwarded domain that begins in its first 13 bytes: `OutsideTest.aLongAliasDoesNotConfirmItselfThoughItAloneIsForwarded` is expected to fail.

@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -605,6 +606,18 @@ class OutsideTest extends WayOutRig {
     String ticket = mars.ask("time.earth.");
     world.scheduler.runFor(100_000);
     assertThat(mars.isAnswered(ticket)).isTrue();
+  }
+
+  @Test
+  @KnownBug("W14")
+  void aNameThatWasOverriddenWithItsRealAddressBeforeItCameReachesOtherIslands() {
+    publish("time.earth. 300 IN A 10.7.7.7");
+    broken.add("time.earth.");
+    override("time.earth. 300 IN A 10.7.7.7");
+    broken.clear();
+    mars.ask("time.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(status("time.earth.", Type.A)).as("W14").isEqualTo(Status.OK);
   }
 
   @Test
@@ -1600,6 +1613,17 @@ class OutsideTest extends WayOutRig {
     String alias = "a.b.c.d." + below;
     assertThat(Name.of(alias).length()).isEqualTo(Name.MAX_BYTES);
     holdEcho(alias, "CNAME www.earth.", Name.of(below).parent());
+  }
+
+  @Test
+  @KnownBug("J12")
+  void aLongAliasDoesNotConfirmItselfThoughItAloneIsForwarded() {
+    Name alias = Name.of("a.b.c.d." + ("x".repeat(59) + ".").repeat(4) + "earth.");
+    publish(alias + " 5 IN CNAME www.earth.", "www.earth. 5 IN A 10.0.0.1");
+    fetch(earth, alias.toString());
+    forwardToGateway(alias);
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(earth.lookUp(alias.toString()).stale()).as("J12").isTrue();
   }
 
   @Test
