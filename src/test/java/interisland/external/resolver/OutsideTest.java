@@ -3,6 +3,7 @@ package interisland.external.resolver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.store.Keyspace;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -605,6 +606,18 @@ class OutsideTest extends WayOutRig {
     String ticket = mars.ask("time.earth.");
     world.scheduler.runFor(100_000);
     assertThat(mars.isAnswered(ticket)).isTrue();
+  }
+
+  @Test
+  @KnownBug("W14")
+  void aNameThatWasOverriddenWithItsRealAddressBeforeItCameReachesOtherIslands() {
+    publish("time.earth. 300 IN A 10.7.7.7");
+    broken.add("time.earth.");
+    override("time.earth. 300 IN A 10.7.7.7");
+    broken.clear();
+    mars.ask("time.earth.");
+    world.scheduler.runFor(BOUND_MS);
+    assertThat(status("time.earth.", Type.A)).as("W14").isEqualTo(Status.OK);
   }
 
   @Test
@@ -1603,6 +1616,17 @@ class OutsideTest extends WayOutRig {
   }
 
   @Test
+  @KnownBug("J12")
+  void aLongAliasDoesNotConfirmItselfThoughItAloneIsForwarded() {
+    Name alias = Name.of("a.b.c.d." + ("x".repeat(59) + ".").repeat(4) + "earth.");
+    publish(alias + " 5 IN CNAME www.earth.", "www.earth. 5 IN A 10.0.0.1");
+    fetch(earth, alias.toString());
+    forwardToGateway(alias);
+    world.scheduler.runFor(2 * BOUND_MS);
+    assertThat(earth.lookUp(alias.toString()).stale()).as("J12").isTrue();
+  }
+
+  @Test
   void probesThatNeverReplyHoldUpNoOtherName(@TempDir Path folder) {
     open(1000);
     List<String> aliases = IntStream.range(0, 600).mapToObj(i -> "a" + i + ".earth.").toList();
@@ -1618,6 +1642,23 @@ class OutsideTest extends WayOutRig {
     world.scheduler.runFor(10_000);
 
     assertThat(earth.records("other.earth.")).containsExactly("other.earth. 60 IN A 10.0.0.9");
+  }
+
+  @Test
+  void anEchoConfirmsNothingWhileItsProbeWaitsBehindOthers() {
+    open(APEX, 1000, BOUND_MS / 4);
+    List<String> aliases = IntStream.range(0, 900).mapToObj(i -> "a" + i + ".earth.").toList();
+    aliases.forEach(alias -> internet.add(RecordText.parse(alias + " 5 IN CNAME www.earth.")));
+    fetch(earth, aliases.toArray(String[]::new));
+    internet.add(RecordText.parse("echo.earth. 5 IN CNAME www.earth."));
+    fetch(earth, "echo.earth.");
+    dialer.hangs =
+        request -> request.getQuestion().getName().toString().startsWith("_interisland.a");
+    forwardToGateway(Name.of("echo.earth."));
+
+    world.scheduler.runFor(BOUND_MS / 4 + 1000);
+
+    assertThat(earth.lookUp("echo.earth.").stale()).isTrue();
   }
 
   @Test
