@@ -16,8 +16,8 @@ import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.ListedAt;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Zone;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -107,7 +107,7 @@ public record LastApplied(Context context, Registry registry) {
 
   /** An order allows a gap in each zone that the chosen islands have, or may have had. */
   public void waiveAll(Predicate<String> chosen) {
-    SortedSet<Name> apexes = apexes();
+    NavigableSet<Name> apexes = apexes();
     context.editor().snapshot().all().stream()
         .filter(Zone::whole)
         .map(Zone::apex)
@@ -141,8 +141,8 @@ public record LastApplied(Context context, Registry registry) {
     return true;
   }
 
-  private SortedSet<Name> apexes() {
-    SortedSet<Name> apexes = new TreeSet<>();
+  private NavigableSet<Name> apexes() {
+    NavigableSet<Name> apexes = new TreeSet<>();
     byte[] table = FeedTable.LAST_APPLIED.key().toBytes();
     Page.walk(context.store(), table, row -> apexes.add(Name.fromWire(row.key(), table.length)));
     return apexes;
