@@ -293,6 +293,12 @@ public final class Heartbeats {
     }
     if (successor == null) {
       remnants.leave(feed, old, newEpoch);
+      LastApplied.Mark mark = replicas.marks().of(apex);
+      if (mark != null
+          && mark.listed().since() == replicas.marks().present(feed, apex).since()
+          && replicas.isEntitled(feed, apex)) {
+        replicas.marks().forget(apex); // it was removed or hidden
+      }
     }
     return context.zone(apex) == null;
   }
@@ -304,7 +310,7 @@ public final class Heartbeats {
   }
 
   private void show(Feed feed, List<Listing> added, List<Listing> moved) {
-    added.forEach(listing -> carrying().listed(listing.apex()));
+    added.forEach(listing -> carrying().listed(feed, listing.apex()));
     added.forEach(listing -> replicas.place(feed, listing));
     moved.forEach(listing -> replicas.refresh(feed, listing));
     if (added.stream().anyMatch(feed::declines)) {

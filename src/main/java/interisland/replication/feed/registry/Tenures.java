@@ -15,14 +15,18 @@ import interisland.federation.Deed;
 import interisland.federation.Deeds;
 import interisland.origin.serial.Ceiling;
 import interisland.origin.serial.SerialGuard;
+import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ListedAt;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -65,6 +69,10 @@ public final class Tenures {
     /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
     public SortedSet<Name> released = new TreeSet<>();
 
+    /** See {@link Moves}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> vacated = new TreeSet<>();
+
     /** Our outdated zones that are as a deed of ours named them. */
     public SortedSet<Name> handedOver = new TreeSet<>();
 
@@ -83,9 +91,9 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> papersUseless = new TreeSet<>();
 
-    /** When each island's streams last began anew, which drops any long papers in them. */
+    /** When the giver was last asked for each of those papers. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<String, Long> streamsLostAt = new TreeMap<>();
+    public SortedMap<Name, Long> papersAskedAt = new TreeMap<>();
 
     /** The suffixes whose long papers have come, and have yet to be read. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -128,6 +136,7 @@ public final class Tenures {
 
   public final State state;
   public final UnopenedZones unopened;
+  public final Breaks breaks;
   public final Caveats caveats;
   public final Reservations reservations;
   private final Context context;
@@ -140,6 +149,7 @@ public final class Tenures {
     this.registry = registry;
     this.state = state;
     unopened = new UnopenedZones(state.unopened);
+    breaks = new Breaks(context.store());
     caveats = new Caveats(context, registry);
     reservations = new Reservations(context, this);
     byte[] saved = context.store().get(DEEDS);
@@ -159,6 +169,9 @@ public final class Tenures {
   @SuppressWarnings("ReferenceEquality") // comparing all deeds on every log entry would be slow
   public boolean adopt(Deeds latest) {
     boolean differs = !founded || (latest != deeds && !latest.all().equals(deeds.all()));
+    if (differs) {
+      new LastApplied(context, registry).beforeDeeds(latest);
+    }
     deeds = latest;
     if (differs) {
       founded = true;
@@ -191,6 +204,16 @@ public final class Tenures {
   public boolean isReserved(Name apex) {
     Papers.Promise promise = state.awaited.get(apex);
     return promise != null && promise.isPartOfZoneAt(context.island());
+  }
+
+  /**
+   * Whether an awaited zone may take the place of the replica here, which has nothing that it
+   * lacks.
+   */
+  public boolean mayReplaceReplica(Name apex) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
+    return feed != null && feed.forks.isParked(apex) && state.awaited.containsKey(apex);
   }
 
   /** The unusual settings of an awaited zone. */
@@ -244,10 +267,7 @@ public final class Tenures {
     state.papersDue.add(suffix);
     state.papersUseless.remove(suffix);
     state.heldBefore.remove(suffix);
-    Deed deed = requireNonNull(deeds.of(suffix));
-    if (state.streamsLostAt.getOrDefault(deed.giver(), -1L) >= deed.generation()) {
-      despairOfPapers(suffix);
-    }
+    state.papersAskedAt.remove(suffix);
     context.editor().snapshot().all().stream()
         .filter(this::isCurrent)
         .forEach(this::noteFirstVersion);
@@ -260,15 +280,28 @@ public final class Tenures {
     }
   }
 
-  /** All that an island had on its way here is lost, as after its restore. */
-  public void streamsLost(String island) {
-    state.streamsLostAt.put(island, context.replica().time());
-    for (Name suffix : state.papersDue) {
-      Deed deed = deeds.of(suffix);
-      if (deed != null && deed.giver().equals(island)) {
-        despairOfPapers(suffix);
-      }
-    }
+  /** A question to this island, or its answer, may have been lost. */
+  public void askAgainForPapers(String island) {
+    state
+        .papersAskedAt
+        .keySet()
+        .removeIf(suffix -> requireNonNull(deeds.of(suffix)).giver().equals(island));
+  }
+
+  /** The deeds whose papers are due, and can still be had from their givers. */
+  public List<Deed> deedsAwaitingPapers() {
+    return state.papersDue.stream()
+        .map(deeds::at)
+        .filter(Objects::nonNull)
+        .filter(this::mayGetPapers)
+        .toList();
+  }
+
+  private boolean mayGetPapers(Deed deed) {
+    return state.papersDue.contains(deed.suffix())
+        && !state.papersUseless.contains(deed.suffix())
+        && !deed.giver().equals(context.island())
+        && registry.topology().isIsland(deed.giver());
   }
 
   /** Whether the papers of the name's deed may be still to come. */
@@ -281,10 +314,10 @@ public final class Tenures {
   public void endWaitForPapers(Name suffix) {
     state.heldBefore.remove(suffix);
     state.papersUseless.remove(suffix);
+    state.papersAskedAt.remove(suffix);
     if (state.papersDue.remove(suffix)) {
       state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
       state.addedSoas.keySet().retainAll(state.addedAs.keySet());
-      unopened.forgetIf(apex -> !awaitsPapers(apex) && context.suffixes().isClosed(apex));
     }
   }
 
@@ -292,6 +325,7 @@ public final class Tenures {
   public void rebuilt(int leap) {
     state.heldBefore.addAll(state.papersDue);
     state.leap = leap;
+    state.addedAs.keySet().forEach(breaks::ordered);
   }
 
   private boolean wasHeldBefore(Name name) {
@@ -306,13 +340,21 @@ public final class Tenures {
     return state.addedAs.containsKey(apex) && !wasHeldBefore(apex);
   }
 
-  /** Whether the suffix is closed only because its papers are on their way. */
-  public boolean isClosedForPapers(Name suffix) {
-    return awaitsPapers(suffix)
-        && !state.papersUseless.contains(requireNonNull(deeds.of(suffix)).suffix())
+  /**
+   * Whether the suffix's next deed must wait for papers, as it could name no version or follower
+   * without them. An operator ends that by opening the suffix, and adding or giving up its zone.
+   */
+  public boolean mustAwaitPapers(Name suffix) {
+    Deed deed = requireNonNull(deeds.of(suffix));
+    return mayGetPapers(deed)
         && !wasHeldBefore(suffix)
-        && !context.suffixes().wasRestored()
-        && context.suffixes().awaitsPublish(suffix);
+        && (context.suffixes().awaitsPublish(suffix) || awaitsUnknownZone(deed.suffix()));
+  }
+
+  /** Whether a zone is awaited here, and no papers have said which version. */
+  public boolean awaitsUnknownZone(Name apex) {
+    Papers.Promise promise = state.awaited.get(apex);
+    return promise != null && promise.isPartOfZoneAt(Deed.NOBODY);
   }
 
   /**
@@ -332,6 +374,15 @@ public final class Tenures {
     return (ahead > 0 && ahead < state.leap / 2) || fileAhead > 0;
   }
 
+  /** The sequence at which a zone came here ahead of its papers, or the oldest that is kept. */
+  public long addedAt(Name apex) {
+    Rr first = firstSoa(apex);
+    long oldest = context.ledger().oldestSequence(apex);
+    return first == null
+        ? oldest
+        : context.ledger().sequenceOf(apex, Serials.of(first)).orElse(oldest);
+  }
+
   private @Nullable Rr firstSoa(Name apex) {
     byte[] soa = state.addedSoas.get(apex);
     return soa == null ? null : Rr.read(new ByteReader(soa));
@@ -346,6 +397,12 @@ public final class Tenures {
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     reservations.replaced(apex);
+    if (zone != null && zone.info().origin().equals(context.island())) {
+      new LastApplied(context, registry).forget(apex);
+    }
+    if (promise == null || (zone != null && isCurrent(zone) && !goesOn(zone, promise))) {
+      breaks.ordered(apex);
+    }
     if (zone == null || !context.suffixes().isOutdated(apex)) {
       forgetHandOver(apex); // a restore replaces an outdated zone with itself
     }
@@ -364,6 +421,16 @@ public final class Tenures {
     List<Name> parts = promise == null ? List.of() : awaitedParts(zone);
     parts.forEach(this::endWait);
     return parts;
+  }
+
+  /** Whether the zone has the promised records, if only at a later serial. */
+  private boolean goesOn(Zone zone, Papers.Promise promise) {
+    Integer serial = registry.takeOwn().followers.giversSerial(zone.apex());
+    byte[] digest = zone.head().digest();
+    return promise.matches(digest)
+        || (serial != null
+            && zone.whole()
+            && promise.matches(new Ledger.Copy(zone, digest).withSerial(serial).digest()));
   }
 
   private List<Name> awaitedParts(Zone zone) {
@@ -385,12 +452,26 @@ public final class Tenures {
       ByteWriter soa = new ByteWriter();
       requireNonNull(zone.soa()).write(soa);
       state.addedSoas.put(apex, soa.toBytes());
-      if (context.suffixes().isClosed(apex)
-          && !registry.isHidden(apex)
-          && !context.suffixes().wasRestored()) {
-        unopened.add(zone, context.replica().time());
+      if (!registry.isHidden(apex) && !wasHeldBefore(apex)) {
+        breaks.inherit(apex, ListedAt.UNKNOWN);
       }
     }
+  }
+
+  /** A zone that is not listed has moved on from this head. */
+  public void changedUnlisted(Name apex, Head before) {
+    Zone zone = context.zone(apex);
+    if (zone != null
+        && unopened.start(apex) == null
+        && mayHaveFollowers(apex)
+        && isCurrent(zone)
+        && !registry.isHidden(apex)) {
+      unopened.add(apex, before, UnopenedZones.timeOf(context, zone));
+    }
+  }
+
+  public boolean mayHaveFollowers(Name apex) {
+    return isAheadOfPapers(apex) || !registry.takeOwn().followers.of(apex).isEmpty();
   }
 
   private void forgetFirstVersion(Name apex) {
@@ -485,7 +566,7 @@ public final class Tenures {
    */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
     Papers.Promise promised = state.awaited.get(apex);
-    if (promised != null && promised.isPartOfZoneAt(Deed.NOBODY) && !force) {
+    if (awaitsUnknownZone(apex) && !force) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,
           ("this island was not told the last version of %s, so it cannot check this file."
