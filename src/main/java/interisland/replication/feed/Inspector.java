@@ -246,7 +246,7 @@ final class Inspector {
       } else if (!feed.replacedNames.forked().isEmpty()) {
         now.put(
             new Key(AlarmKind.FORKED_HISTORY, feed.origin),
-            ("full copies have replaced the fetched names of %d zone(s), among them %s, which had changes that %s has lost."
+            ("full copies or a hub have replaced the fetched names of %d zone(s), among them %s, which had changes that %s has lost."
                     + " `interisland discarded list` shows what is kept of them. To end this alarm, run `interisland adopt %3$s`")
                 .formatted(
                     feed.replacedNames.forked().size(),

@@ -3,9 +3,11 @@ package interisland.replication.partial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
+import interisland.replication.partial.wire.PartialCommand;
 import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,30 @@ class TurnsTest {
     world.scheduler.runFor(20_000);
     assertThat(mars.records("junk4000.earth")).containsExactly("junk4000.earth. 60 IN A 192.0.2.2");
     assertThat(mars.partials.names()).isEqualTo(JUNK + 2).isEqualTo(mars.zone("earth.").size());
+  }
+
+  @Test
+  void aLateVerdictThatIsDiscardedPassesForNoDamage() {
+    Name name = Name.of("kept.earth");
+    world.link(true);
+    want("kept", 0);
+    world.scheduler.runFor(60_000);
+    world.network.delayMs = 2000;
+
+    // The origin forgets the name, and is asked for it again before its drop has come.
+    var drop = new PartialCommand.Drop(List.of(new PartialCommand.HeldName(name.parent(), name)));
+    mars.replica.entry(() -> mars.partials.apply(drop));
+    world.scheduler.runFor(1000);
+    mars.replica.entry(() -> mars.partials.want(name, Type.A, true, Turn.of(JUNK, JUNK)));
+    for (int i = 0; i < 30; i++) {
+      earth.edit("earth.", "+other" + i + ".earth. 60 IN A 192.0.2.3");
+      world.scheduler.runFor(1000);
+      assertThat(mars.replica.state.alarms().active()).isEmpty();
+    }
+
+    world.scheduler.runFor(10_000);
+    assertThat(isHeld("kept")).isTrue();
+    assertThat(mars.zone("earth.").soa()).isEqualTo(earth.zone("earth.").soa());
   }
 
   @Test

@@ -56,8 +56,8 @@ public final class Publisher {
   /** Those zones, if it changed too many names to look at each. */
   private final Set<Name> muchChanged = new HashSet<>();
 
-  /** Whether a listed zone got a shorter staleness bound in this log entry. */
-  private boolean boundShortened;
+  /** Whether a listed zone got a shorter staleness bound, or turned fresh, in this log entry. */
+  private boolean ageChanged;
 
   private final Predicate<Name> hidden;
 
@@ -81,7 +81,7 @@ public final class Publisher {
   /** A full disk can cut a log entry short, and what it had noted is then no part of the state. */
   public void reload() {
     stamper.reload();
-    boundShortened = false;
+    ageChanged = false;
     privateChanges.clear();
     muchChanged.clear();
     replaced.clear();
@@ -133,6 +133,17 @@ public final class Publisher {
     beat(own);
   }
 
+  /**
+   * Whether subscribers must hear at once: the bound is shorter, or a stale zone is fresh again.
+   */
+  private boolean changesStaleness(Listing listing, ZoneInfo info) {
+    long now = context.replica().time();
+    return info.staleAfterMs() < listing.shape().staleAfterMs()
+        || (listing.confirmedAt() != ZoneInfo.WITH_ORIGIN
+            && info.isStaleAt(now - listing.confirmedAt())
+            && !info.isStaleAt(now - info.credibleAt(now)));
+  }
+
   /** Whether the list is wrong in having, or in lacking, a zone or a mark at the apex. */
   boolean isMislisted(Feed own, Name apex) {
     Listing listing = own.catalog.get(apex);
@@ -169,7 +180,7 @@ public final class Publisher {
       own.ownList.outdate(listing.id());
       own.touched.add(listing.id());
       Zone zone = context.zone(apex);
-      boundShortened |= zone != null && zone.info().staleAfterMs() < listing.shape().staleAfterMs();
+      ageChanged |= zone != null && changesStaleness(listing, zone.info());
 
     } else if (staysHome(apex)) {
       unreleased.add(apex);
@@ -232,14 +243,14 @@ public final class Publisher {
         || !replaced.isEmpty()
         || own.epoch() != context.replica().epoch()
         || stamper.hasBegunRun()
-        || boundShortened) {
+        || ageChanged) {
       beat(own);
     } else if (!privateChanges.isEmpty() || !muchChanged.isEmpty()) {
       listDeeds(own);
     }
     privateChanges.clear();
     muchChanged.clear();
-    boundShortened = false;
+    ageChanged = false;
     stamper.finishEntry();
   }
 

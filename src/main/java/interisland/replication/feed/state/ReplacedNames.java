@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The partial replicas that full copies have replaced, and that are not yet known to be of the
- * origin's history.
+ * The partial replicas that full copies or a new hub have replaced, and that are not yet known to
+ * be of the origin's history.
  */
 public final class ReplacedNames {
   /**

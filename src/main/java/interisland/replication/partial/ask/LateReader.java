@@ -8,6 +8,7 @@ import interisland.replication.partial.wire.LateReply;
 import interisland.replication.partial.wire.PartialCommand.HeldName;
 import interisland.replication.partial.wire.ReplySection;
 import interisland.replication.partial.wire.ReplySection.Item;
+import interisland.replication.partial.wire.Turn;
 import interisland.replication.partial.wire.ZoneLists;
 import interisland.zone.Zone;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ record LateReader(
 
   /** Whether a zone lacks none of this many late replies. An apex may wait for its other zone. */
   boolean hasAll(Origin origin, Name apex, long count) {
-    return count == origin.applied.late
+    return !new DiscardedVerdicts(replica.store()).areAwaited(origin, apex)
+        && count == origin.applied.late
         && origin.lateByZone.apexes().stream()
             .noneMatch(other -> other.isWithin(apex) || apex.isWithin(other));
   }
@@ -168,6 +170,18 @@ record LateReader(
     for (HeldName held : spoilt) {
       origin.settle(held.name());
       listener.arrived(held.name(), Arrival.OTHER);
+      askAgain(origin, held);
+    }
+  }
+
+  private void askAgain(Origin origin, HeldName discarded) {
+    Zone zone = replica.zones().snapshot().get(discarded.apex());
+    if (zone != null
+        && !zone.whole()
+        && zone.info().origin().equals(origin.island)
+        && !lists.isForked(zone.apex())) {
+      var _ = origin.ask(discarded.name(), Turn.MIDDLE, false);
+      new DiscardedVerdicts(replica.store()).add(origin, zone.apex(), discarded.name());
     }
   }
 }

@@ -70,6 +70,7 @@ final class Repairs {
   void forget(Origin origin, Name apex) {
     store.delete(key(origin, apex));
     store.delete(overtakenKey(origin, apex));
+    new DiscardedVerdicts(store).forget(origin, apex);
   }
 
   /** Whether the zone has its head from a feed, and no reply is known to have reached that. */
