@@ -70,6 +70,7 @@ class StateMemoryTest {
           LATE_BY_ZONE,
           LAST_SEALS,
           OVERTAKEN,
+          DISCARDED,
           AWAITING_OPENING,
           REPLY_TRAIL,
           WISHES,
