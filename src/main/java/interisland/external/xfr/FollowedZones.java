@@ -116,7 +116,12 @@ final class FollowedZones {
   @Nullable Zone checked(Name apex, Zones zones) {
     Zone held = unchecked.get(apex) != null ? null : zones.get(apex);
     // A zone may have been added by other means while the first copy was awaited.
-    return held != null && held.whole() && held.info().confirmedAt() >= 0 ? held : null;
+    return held != null
+            && held.whole()
+            && held.info().origin().equals(replica.island())
+            && held.info().confirmedAt() >= 0
+        ? held
+        : null;
   }
 
   /** The last transaction of a zone, if it is kept and is small. */
@@ -161,6 +166,9 @@ final class FollowedZones {
 
   /** Puts a zone that is here already under a source, in place of the old one if any. */
   void attach(Source source, @Nullable Source old) {
+    if (!source.catalog()) {
+      places.dropReplica(source.apex());
+    }
     Zone zone = get(source.apex());
     if (zone != null) {
       // A server may choose among several versions of a zone by the key.

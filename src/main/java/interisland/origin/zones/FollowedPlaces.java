@@ -29,6 +29,9 @@ public interface FollowedPlaces {
   /** Whether a zone that has moved here may take the place of the replica at its apex. */
   boolean mayReplaceReplica(Name apex);
 
+  /** Drops such a replica, which would otherwise pass for the zone's first copy. */
+  void dropReplica(Name apex);
+
   /** Makes the zone's names miss on every island until it is here. Only in a command. */
   void reserve(Name apex);
 

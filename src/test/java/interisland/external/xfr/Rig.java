@@ -73,6 +73,9 @@ final class Rig {
     }
 
     @Override
+    public void dropReplica(Name apex) {}
+
+    @Override
     public void reserve(Name apex) {}
 
     @Override

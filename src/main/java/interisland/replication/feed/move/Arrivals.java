@@ -16,7 +16,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every island from denying the names that a primary has, and this island lacks. */
-public record Arrivals(Context context, Supplier<Tenures> tenures, Hiding hiding, FeedEvents events)
+public record Arrivals(
+    Context context,
+    Supplier<Tenures> tenures,
+    Hiding hiding,
+    FeedEvents events,
+    Consumer<Name> dropParked)
     implements FollowedPlaces {
   @Override
   public @Nullable Predicate<byte[]> promise(Name apex) {
@@ -32,6 +37,13 @@ public record Arrivals(Context context, Supplier<Tenures> tenures, Hiding hiding
   @Override
   public boolean mayReplaceReplica(Name apex) {
     return tenures.get().mayReplaceReplica(apex);
+  }
+
+  @Override
+  public void dropReplica(Name apex) {
+    if (mayReplaceReplica(apex)) {
+      dropParked.accept(apex);
+    }
   }
 
   @Override
