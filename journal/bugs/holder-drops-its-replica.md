@@ -6,6 +6,8 @@ Found by seeds 81000114, 81000139, 81000264 and 81000463, as soon as the simulat
 
 **Fix.** The replica stays parked while the zone is awaited, and `zone add` or `primary add` replaces it.
 
+**A fault of the first fix.** `moved_followed_zone_skips_serials.py` then failed: `primary add` took the parked replica for the zone's first copy. That order now drops the replica, and `FollowedMoveTest` has the case.
+
 **Cost.** Its memory, until then. `resolver add` at that apex needs the awaited zone to be given up first.
 
 **Test.** `OddMovesTest.aSubscriberThatPassesTheSuffixOnKeepsItsReplica`.

@@ -166,9 +166,7 @@ final class FollowedZones {
 
   /** Puts a zone that is here already under a source, in place of the old one if any. */
   void attach(Source source, @Nullable Source old) {
-    if (!source.catalog()) {
-      places.dropReplica(source.apex());
-    }
+    places.dropReplica(source.apex());
     Zone zone = get(source.apex());
     if (zone != null) {
       // A server may choose among several versions of a zone by the key.

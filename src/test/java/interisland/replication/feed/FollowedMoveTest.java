@@ -430,4 +430,15 @@ class FollowedMoveTest {
     follow(earth, DEPOT);
     assertThat(List.of(earth, mars)).map(this::gateAt).containsOnly(Answer.Status.OK);
   }
+
+  @Test
+  void theNewIslandsOwnReplicaIsNotTakenForItsFirstCopy() {
+    luna.order(new FeedCommand.Subscribe(Archipelago.patterns(DEPOT)));
+    handOver(DEPOT);
+    publish("gate", "brief");
+    publish("gate", "back");
+    follow(luna, DEPOT);
+
+    assertThat(serialsAtMars()).containsExactly(1, 2, 3, 4);
+  }
 }
