@@ -19,3 +19,5 @@ An independent check added zones that BIND had signed with NSEC and with NSEC3 o
 ## The same by `form` and by an update (W12)
 
 Both still took an unsigned set. `form` now checks each file, except an export: that was served as it is, and `form` has no `--force`. The log checks the update that first gives a zone both a signed SOA and a key, in either order, and so does a load. That walks the zone once on the state loop, and stops at the first unsigned set. Tests: `LargeVerdictTest.anUpdateThatFirstSignsAZoneMustSignEverySetBothWays` and `FoundingIT.aSignedZoneWithAnUnsignedSetFoundsNothing`.
+
+The export is still open: `FoundingIT.norDoesSuchAnExport` is expected to fail.

@@ -12,6 +12,6 @@ Found while [leases](../delayed-changes.md#leases-in-the-log) were designed, and
 
 **Cost.** Each stamped call or batch takes one more barrier in the log. One in a busy place waits for two renewals, so the command now renews every 0.1 s, not 0.4. A client that sends a stamp and never renews it gets 409 there.
 
-**What is left.** A client that dies after its call has passed this test, and whose change is overtaken in the under 2 s before it reaches the log. That takes a stalled gateway, and no delay in the network.
+**What is left.** A client that dies after its call has passed this test, and whose change is overtaken in the under 2 s before it reaches the log. That takes a stalled gateway, and no delay in the network. The log cannot tell it from a live client's. `LastChangesTest.oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing` is expected to fail.
 
 **Test.** `StampsTest.norOneThatArrivesWhileItsStampHolds`, `butOneOfOtherNamesNeedsNoRenewal` and `clientsThatChangeOneNameAtOnceAllSucceed`.

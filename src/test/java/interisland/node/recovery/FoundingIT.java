@@ -2,12 +2,14 @@ package interisland.node.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
 import interisland.cluster.folder.DataFolder;
 import interisland.cluster.log.LogStore;
 import interisland.node.config.NodeConfig;
 import interisland.tools.lab.Shell;
+import interisland.zone.file.Base;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -246,10 +248,23 @@ class FoundingIT {
 
   @Test
   void aSignedZoneWithAnUnsignedSetFoundsNothing(@TempDir Path other) throws Exception {
+    assertThat(formPartlySigned(other, "")).contains("luna. NS has no signature");
+  }
+
+  @Test
+  @KnownBug("unsigned-export")
+  void norDoesSuchAnExport(@TempDir Path other) throws Exception {
+    assertThat(formPartlySigned(other, Base.MARK + "1-0123456789abcdef\n"))
+        .as("unsigned-export")
+        .contains("luna. NS has no signature");
+  }
+
+  private static String formPartlySigned(Path other, String comment) throws Exception {
     Path zone =
         Files.writeString(
             other.resolve("luna.zone"),
-            """
+            comment
+                + """
             $ORIGIN luna.
             @ 60 SOA ns.test. ops.test. 1 1 1 1 1
             @ 60 NS ns.test.
@@ -261,8 +276,7 @@ class FoundingIT {
             "init", "luna", "--dir", folder, "--number=2", "--host=127.0.0.1", "--zone", zone)
         .ok();
 
-    assertThat(Shell.interisland("form", folder.resolve("luna-1.toml")).err())
-        .contains("luna. NS has no signature");
+    return Shell.interisland("form", folder.resolve("luna-1.toml")).err();
   }
 
   private Path backUp(long takenAt) throws IOException {

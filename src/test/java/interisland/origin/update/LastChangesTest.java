@@ -3,6 +3,7 @@ package interisland.origin.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import interisland.KnownBug;
 import interisland.base.codec.ByteWriter;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
@@ -69,6 +70,16 @@ class LastChangesTest {
 
     assertThat(update(ADD, late)).isZero();
     assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  @KnownBug("killed-client")
+  void oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing() {
+    Lease ofDeadClient = lease();
+    now += 1000;
+    update(DELETE, lease());
+
+    assertThat(update(ADD, ofDeadClient)).as("killed-client").isZero();
   }
 
   @Test
