@@ -155,7 +155,19 @@ public record DnsClient(Dialer dialer, Clock clock) {
 
   /** Whether the reply was NOTAUTH, with no TSIG error after it. */
   static boolean lacksZone(Throwable failure) {
+    return isReply(failure, Rcode.NOTAUTH);
+  }
+
+  /** Whether a server that is busy, restarting or reloading may fail so. */
+  static boolean mayPass(Throwable failure) {
+    return Failures.cause(failure) instanceof IOException
+        || isReply(failure, Rcode.SERVFAIL)
+        || isReply(failure, Rcode.REFUSED)
+        || lacksZone(failure);
+  }
+
+  private static boolean isReply(Throwable failure, int rcode) {
     return Failures.cause(failure) instanceof Refusal refusal
-        && String.valueOf(refusal.getMessage()).endsWith(Rcode.string(Rcode.NOTAUTH));
+        && String.valueOf(refusal.getMessage()).endsWith(Rcode.string(rcode));
   }
 }

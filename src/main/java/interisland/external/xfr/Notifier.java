@@ -139,13 +139,13 @@ public final class Notifier {
                   apex,
                   secondary.server(),
                   DnsClient.explain(failure));
-              // A refusal is a reply: that secondary does not follow this zone from this node.
-              if (isRejection(failure)) {
-                return Agenda.Next.NEVER;
+              if (failures + 1 < MAX_ATTEMPTS) {
+                return new Agenda.Next(LONGEST_RETRY_MS, true);
               }
-              return failures + 1 >= MAX_ATTEMPTS
-                  ? new Agenda.Next(ROUND_PAUSE_MS, false)
-                  : new Agenda.Next(LONGEST_RETRY_MS, true);
+              // A secondary that still refuses does not follow this zone from this node.
+              return isRejection(failure)
+                  ? Agenda.Next.NEVER
+                  : new Agenda.Next(ROUND_PAUSE_MS, false);
             },
             replica.loop());
   }

@@ -50,7 +50,8 @@ final class Offers {
   }
 
   final SoaQueries soas;
-  final LastSteps lastSteps;
+  final Patience forChanges = new Patience();
+  final Patience forCopies = new Patience();
   private final Executor loop;
   private final Consumer<Name> due;
   private final Map<Server, Silence> silent = new HashMap<>();
@@ -60,7 +61,6 @@ final class Offers {
   Offers(SoaQueries soas, Executor loop, Consumer<Name> due) {
     this.soas = soas;
     this.loop = loop;
-    lastSteps = new LastSteps(loop);
     this.due = due;
   }
 
@@ -94,6 +94,8 @@ final class Offers {
 
   void forget(Name apex) {
     lags.remove(apex);
+    forChanges.forget(apex);
+    forCopies.forget(apex);
   }
 
   private CompletableFuture<Offer> askWithout(
@@ -181,7 +183,7 @@ final class Offers {
 
   private Offer chosen(Offer offer) {
     if (lagOf(offer.from.first(), offer.soa.owner()) != null) {
-      forget(offer.soa.owner());
+      lags.remove(offer.soa.owner());
     }
     return offer;
   }

@@ -51,6 +51,10 @@ public final class Refresher {
   private static final long LEAST_TIMER_MS = 1000;
   private static final long RETRY_WITHOUT_SOA_MS = 60_000;
   private static final long LEAST_AUDIT_PERIOD_MS = 3_600_000;
+
+  /** A primary may announce one change again for this long, as it does to several gateways. */
+  private static final long ECHO_MS = 60_000;
+
   private static final int REFRESH_FROM_END = 16;
   private static final int RETRY_FROM_END = 12;
 
@@ -75,7 +79,7 @@ public final class Refresher {
   /** Those of the last report, which the log may not have applied yet. */
   private Map<Name, Long> copiedLately = Map.of();
 
-  /** The zones that owe a whole comparison, as their last step could not be compared. */
+  /** The zones that owe a whole comparison, since a NOTIFY came without a change. */
   private final Set<Name> unverified = new HashSet<>();
 
   /** Those of them that the log, and so the next leader, has yet to hear of. */
@@ -83,6 +87,9 @@ public final class Refresher {
 
   /** When each zone was last compared whole for that reason. */
   private final Map<Name, Long> verifiedAt = new HashMap<>();
+
+  /** When each zone last took a change. */
+  private final Map<Name, Long> changedAt = new HashMap<>();
 
   /** The sources whose next check was asked for, as by a NOTIFY. */
   private final Set<Name> prompted = new HashSet<>();
@@ -255,6 +262,7 @@ public final class Refresher {
       refused.forget(apex);
       unverified.remove(apex);
       verifiedAt.remove(apex);
+      changedAt.remove(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     if (upstream.suffixes.bars(apex)) {
@@ -290,13 +298,18 @@ public final class Refresher {
                 note(source, failure, check);
                 return new Agenda.Next(timer(source, RETRY_FROM_END), true);
               }
+              // A NOTIFY of no change is what a primary sends that has just been put back.
+              boolean suspect = confirmed && asked && (check.unverified || !isEcho(check));
+              if (!confirmed) {
+                changedAt.put(apex, replica.clock().now());
+              }
               if (check.copied) {
                 copiedAt.put(apex, check.beganAt);
                 unreportedDebts.remove(apex);
-                if (unverified.remove(apex) || check.unverified || upstream.isUnverified(apex)) {
+                if ((unverified.remove(apex) || suspect || upstream.isUnverified(apex)) && confirmed) {
                   verifiedAt.put(apex, check.beganAt);
                 }
-              } else if (check.unverified && unverified.add(apex)) {
+              } else if (suspect && unverified.add(apex)) {
                 unreportedDebts.add(apex);
               }
               if (inDoubt) {
@@ -308,8 +321,7 @@ public final class Refresher {
               } else {
                 unreported.remove(apex);
               }
-              // A NOTIFY of no change is what a primary sends that has just been put back.
-              boolean atOnce = confirmed && check.unverified && isToBeVerified(apex, check.beganAt);
+              boolean atOnce = suspect && isToBeVerified(apex, check.beganAt);
               return new Agenda.Next(atOnce ? 0 : timer(source, REFRESH_FROM_END), false);
             },
             replica.loop());
@@ -348,6 +360,11 @@ public final class Refresher {
     Long last =
         copiedAt.getOrDefault(apex, copiedLately.getOrDefault(apex, upstream.copiedAt(apex)));
     return last == null || last > now || now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
+  }
+
+  private boolean isEcho(Check check) {
+    Long last = changedAt.get(check.source.apex());
+    return check.source.catalog() || (last != null && Math.abs(check.beganAt - last) < ECHO_MS);
   }
 
   private boolean isToBeVerified(Name apex, long now) {

@@ -20,7 +20,7 @@ import org.xbill.DNS.Type;
 /**
  * The steps by which a zone goes through a primary's serials, some of which may break rules. One
  * that breaks {@link ZoneRules} is merged into the next. One that breaks only {@link Admission} may
- * be passed through, but the zone may not rest there. One thread at a time may call.
+ * be passed through, but the zone may not rest there. Each step is the exact difference between two versions, however loosely the primary worded it. One thread at a time may call.
  */
 final class Route {
   private final Zone ours;
@@ -52,7 +52,6 @@ final class Route {
   }
 
   private void take(Delta delta) {
-    boolean merged = !impossible.isEmpty();
     Set<Name> owners = new LinkedHashSet<>();
     Set<Name> dnames = new HashSet<>();
     for (List<Rr> edits : List.of(delta.deletes(), delta.adds())) {
@@ -66,6 +65,7 @@ final class Route {
     owners.forEach(owner -> atLastStep.computeIfAbsent(owner, this::at));
     delta.deletes().forEach(record -> edit(record.owner()).remove(record.essence()));
     delta.adds().forEach(record -> edit(record.owner()).put(record.essence(), record));
+    owners.forEach(this::levelTtls);
     owners.forEach(this::judge);
     if (!dnames.isEmpty()) {
       changed.keySet().forEach(this::judgePlace);
@@ -74,7 +74,7 @@ final class Route {
       }
     }
     if (impossible.isEmpty()) {
-      steps.add(merged ? sinceLastStep(delta.soa()) : delta);
+      steps.add(sinceLastStep(delta.soa()));
       atLastStep.clear();
       if (inadmissible.isEmpty() && belowDnames.isEmpty()) {
         stepsToRest = steps.size();
@@ -86,6 +86,20 @@ final class Route {
     Delta net = new Delta(soa, new ArrayList<>(), new ArrayList<>());
     atLastStep.forEach((owner, old) -> Delta.compare(old, at(owner), net.deletes(), net.adds()));
     return net;
+  }
+
+  /** A set takes its lowest TTL, as it does in a file or an AXFR. */
+  private void levelTtls(Name owner) {
+    Map<Integer, Integer> lowest = new HashMap<>();
+    Map<Rr, Rr> records = edit(owner);
+    records.values().forEach(record -> lowest.merge(record.type(), record.ttl(), Math::min));
+    records.replaceAll(
+        (_, record) -> {
+          int ttl = lowest.getOrDefault(record.type(), 0);
+          return ttl == record.ttl() || ZoneRules.isSignature(record.type())
+              ? record
+              : new Rr(owner, record.type(), ttl, record.data());
+        });
   }
 
   private void judge(Name owner) {

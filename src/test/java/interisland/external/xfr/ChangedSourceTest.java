@@ -311,6 +311,43 @@ class ChangedSourceTest {
   }
 
   @Test
+  void withoutALastStepAnotherHistorysIxfrIsNotPutOnOurRecords() {
+    rig.transfers.put(Type.IXFR, records(5, 4, 5, LATER, 5));
+    publish(5, NEW, LATER);
+    assertThat(hosts()).containsExactly("later.earth.", "new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhileThePrimaryIsTooBusyForACopy() {
+    rig.transfers.put(Type.IXFR, records(5, 4, 5, LATER, 5));
+    rig.dialer.script =
+        request ->
+            request.getQuestion().getType() == Type.AXFR
+                ? List.of(ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of()))
+                : rig.answer(request);
+    publish(5, NEW, LATER);
+    assertThat(rig.serial()).isEqualTo(4);
+
+    rig.dialer.script = rig::answer;
+    rig.scheduler.runFor(10_000);
+    assertThat(hosts()).containsExactly("later.earth.", "new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhenAComparisonIsDue() {
+    step(5, 4, 5, LATER, 5);
+    retell(7, 4, 5, NEW, 5, 6, 6, OLD, 7, 7);
+    rig.transfers.put(Type.IXFR, records(7, 5, 6, 6, OLD, 7, 7));
+    rig.serve("earth.", 7, NEW);
+    rig.skippedMs += Rig.BOUND_MS;
+    rig.scheduler.runFor(3000);
+    assertThat(hosts()).containsExactly("new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
   void aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld() {
     publish(4, NEW);
     assertThat(rig.alarms()).containsExactly("primary-behind");
@@ -333,11 +370,38 @@ class ChangedSourceTest {
   }
 
   @Test
-  @KnownBug("primary-back-between-checks")
   void soIsOneWhoseLastStepIsTheSameInBothLives() {
     step(5, 4, 5, LATER, 5);
     rig.scheduler.runFor(Rig.REFRESH_MS);
     publish(5, NEW, LATER);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @Test
+  @KnownBug("primary-back-between-checks")
+  void soIsOneThatPassesOurSerialAfterTheSameLastStep() {
+    step(5, 4, 5, LATER, 5);
+    retell(6, 4, 5, LATER, 5, 6, 6);
+    rig.transfers.put(Type.IXFR, records(6, 5, 6, 6));
+    publish(6, NEW, LATER);
+    assertThat(hosts()).as("primary-back-between-checks").containsExactly("later.earth.", "new.earth.");
+  }
+
+  @Test
+  @KnownBug("primary-back-between-checks")
+  void soIsOneThatStopsAtOurSerialAndSendsNoNotify() {
+    rig.serve("earth.", 4, NEW);
+    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
     assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
+  }
+
+  @Test
+  void anAddressThatLaggedMayFoldTheCaseOfNames() {
+    String pointer = "_ipp._tcp.earth. 60 IN PTR %s._ipp._tcp.earth.";
+    publish(5, pointer.formatted("Office"));
+    publish(4, OLD);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    publish(5, pointer.formatted("office"));
+    assertThat(rig.alarms()).isEmpty();
   }
 }

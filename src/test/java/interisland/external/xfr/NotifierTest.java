@@ -49,6 +49,14 @@ class NotifierTest {
   }
 
   @Test
+  void oneThatIsRefusedIsTriedTenTimesToo() {
+    secondary.script = request -> List.of(ScriptedDialer.reply(request, Rcode.REFUSED, List.of()));
+    start(null);
+    rig.scheduler.runFor(3_600_000);
+    assertThat(secondary.requests).hasSize(10);
+  }
+
+  @Test
   void aRejectedNotifyIsSignedWithTheSecretThatItsKeyHasNow() {
     TsigKey renewed = key("B");
     secondary.script = request -> List.of(ScriptedDialer.reply(request, Rcode.NOTAUTH, List.of()));
@@ -57,7 +65,7 @@ class NotifierTest {
     TSIG verifier = new TSIG(TSIG.HMAC_SHA256, renewed.name().toDnsjava(), renewed.secret());
     assertThat(secondary.requests)
         .map((Message request) -> verifier.verify(request, request.toWire(), null))
-        .containsExactly(Rcode.BADSIG, Rcode.NOERROR);
+        .containsExactly(Rcode.BADSIG, Rcode.NOERROR, Rcode.BADSIG, Rcode.NOERROR);
   }
 
   @Test
