@@ -60,3 +60,9 @@ The zone may have taken no step since its copy, the step may be over 64 KiB, or 
 An AXFR at every check was built, in the commit "Compare a followed zone whole at every check", and reverted. It finds both cases. But every change then waits for the whole zone to be read and compared, and an idle zone is read at each REFRESH: 144 times a day at ten minutes, against once. 23 tests of following failed, nearly all for that. `ChangedSourceTest.soIsOneWhoseLastStepIsTheSameInBothLives` is the expected failure.
 
 An independent check, by reading, found that only the leader remembers that a comparison is owed. If it changes between a NOTIFY and the timed check, the comparison waits for a later check or the periodic one. The debt now goes into the log with the next report, within a second, and the next whole copy ends it.
+
+## A NOTIFY without a change
+
+A primary that restarts sends NOTIFY. So one that brings no change, over a minute after the last change, now has the zone compared whole even if the last step is the same. That is done at most hourly. `soIsOneWhoseLastStepIsTheSameInBothLives` passes. A step that cannot be compared [no longer waits](../trusting-a-primarys-ixfr.md) for a later check.
+
+Two cases are left, each with an expected failure in `ChangedSourceTest`: the primary passes our serial after the same last step, or it stops at our serial and sends no NOTIFY. In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.

@@ -29,10 +29,13 @@
 ///   then stand for other records. The serials in between are still taken one by one, if the
 ///   primary's IXFR leads from the records here to that copy.
 /// - A primary can also go back and catch up between two checks. So on each change or NOTIFY the
-///   leader asks again for the zone's last step. It compares the zone whole if the step differs,
-///   or, at most hourly, if either side lacks the step. Each zone is also compared whole twice in
-///   its staleness bound, and after the primary was out of reach or two checks were missed, but at
-///   most once an hour. Other records at the same serial raise `primary-behind`.
+///   leader asks again for the zone's last step. Unless that is the same, it takes a change only
+///   after comparing the zone whole. A NOTIFY without a change has it compared at most hourly,
+///   unless it repeats one of the last minute. Each zone is also compared whole twice in its
+///   staleness bound, and after the primary was out of reach or two checks were missed, but at most
+///   once an hour. Other records at the same serial raise `primary-behind`.
+/// - A busy primary may turn a transfer away. Eight checks in a row wait for it, in about four
+///   minutes. Only then does the zone go on by AXFR alone, or by IXFR alone.
 /// - Under `primary-behind` the zone keeps its records, and every island marks its answers stale at
 ///   once. The age that they state is then twice the bound. The names that only the primary has
 ///   miss. If there are over 1,000 of them, or the primary gives no copy, the zone denies no name
@@ -88,7 +91,7 @@
 ///
 /// Every gateway sends NOTIFY from its `dns` address, at its start and after changes, so the
 /// secondary may follow any of them. Changes within 200 ms share one, which is tried ten times, and
-/// then again after each pause of ten minutes until the secondary replies. If a transfer was
+/// then again after each pause of ten minutes while the secondary is silent. If a transfer was
 /// refused because too many were running, the zone is notified again when there is room.
 ///
 /// If the secondary rejects the stored key, and the secrets file has another secret of that name,
@@ -106,6 +109,8 @@
 ///   failing names and of the targets of aliases, and 16 idle ones.
 /// - One AXFR: 4 GiB, 2 hours, and 30 s of silence.
 /// - One IXFR: 256 MiB of heap, or one serial; later serials are left to the next IXFR.
+/// - A serial that changes more than one transaction holds comes as a new copy of the zone, here
+///   and at every subscriber. The history before it ends.
 /// - The changes from all primaries that wait at once: a quarter of the heap. A larger serial is
 ///   built as a second copy of the zone, and needs 8 bytes of that for each deletion.
 @NullMarked
