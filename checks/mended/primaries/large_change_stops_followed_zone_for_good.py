@@ -8,7 +8,15 @@ Cause: `Check.adopt` turns a whole copy into one transaction (`stage`), which `S
 Nothing falls back to `install`, or cuts the step.
 With --control the serial replaces 4,000 of the 4,800 records, which is just under the limit.
 Run from the root of a checkout. Exits 1 while the fault is there. It takes about four minutes."""
-from size_rig import *
+import json
+
+from rig import *
+
+CONTROL = "--control" in sys.argv
+
+
+def alarms():
+    return [each["kind"] for each in json.loads(order("status --json"))["alarms"]]
 
 
 def write(version):
@@ -27,26 +35,27 @@ primary = named(
     "127.0.9.1",
     'zone "big.earth" { type primary; file "p.zone"; allow-transfer { any; }; notify explicit; notify-source 127.0.9.1; also-notify { 127.0.1.1; }; };',
 )
-((earth,),) = islands(earth=(1, 4096, {"earth.": ""}, ""))
+os.environ["INTERISLAND_JAVA_OPTIONS"] = "-XX:MaxRAM=4096m"
+one()
 assert wait(lambda: serial("127.0.9.1", "big.earth.") == 1, 120)
-say(earth.order("primary add big.earth. 127.0.9.1"))
-assert wait(lambda: serial(earth.ip, "big.earth.") == 1, 120), earth.log()
+print(order("primary add big.earth. 127.0.9.1"))
+assert wait(lambda: serial(EARTH, "big.earth.") == 1, 120), sh("tail earth.log")
 for version in 2, 3:
     write(version)
     primary.send_signal(signal.SIGHUP)
     assert wait(lambda: serial("127.0.9.1", "big.earth.") == version, 120)
     wait(
         lambda: time.sleep(1)
-        or serial(earth.ip, "big.earth.") == version
-        or (version == 2 and "transfer-failed" in str(earth.alarms())),
+        or serial(EARTH, "big.earth.") == version
+        or (version == 2 and "transfer-failed" in str(alarms())),
         150,
     )
-    say(
+    print(
         f"the primary has serial {version}, and Earth",
-        serial(earth.ip, "big.earth."),
-        earth.alarms(),
+        serial(EARTH, "big.earth."),
+        alarms(),
     )
 verdict(
-    serial(earth.ip, "big.earth.") == 3,
-    f"the primary has serial 3, and Earth {serial(earth.ip, 'big.earth.')}; alarms: {earth.alarms()}",
+    serial(EARTH, "big.earth.") == 3,
+    f"the primary has serial 3, and Earth {serial(EARTH, 'big.earth.')}; alarms: {alarms()}",
 )
