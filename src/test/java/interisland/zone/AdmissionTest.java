@@ -39,7 +39,8 @@ class AdmissionTest {
   }
 
   private static Rr record(String head, String item, int count) {
-    String items = IntStream.range(100, 100 + count).mapToObj(item::formatted).collect(joining(" "));
+    String items =
+        IntStream.range(100, 100 + count).mapToObj(item::formatted).collect(joining(" "));
     return RecordText.parse(OWNER + " 60 IN " + head + " " + items);
   }
 }

@@ -13,6 +13,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.external.xfr.LastSteps.Finding;
 import interisland.external.xfr.TransferReader.Deltas;
 import interisland.external.xfr.TransferReader.FirstDeltas;
 import interisland.external.xfr.TransferReader.LargeDelta;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -52,6 +54,9 @@ import org.xbill.DNS.Type;
  */
 final class Check {
   private static final Logger LOG = LoggerFactory.getLogger(Check.class);
+
+  /** How often one check asks again for the steps to a copy. */
+  private static final int RETRIES = 2;
 
   /** The primary's serial is not one that may follow ours. */
   static final class Behind extends RuntimeException {
@@ -103,7 +108,7 @@ final class Check {
   boolean doubted;
 
   /**
-   * Whether the zone's last step was to be compared with the primary's, and was not seen to be the
+   * Whether a check that was asked for found no change, and the last step was not seen to be the
    * same.
    */
   boolean unverified;
@@ -171,34 +176,56 @@ final class Check {
               if (this.doubted || (!equal && (same || source.catalog()))) {
                 return takeWhole();
               }
-              Supplier<CompletableFuture<Boolean>> usual =
-                  () -> equal ? completedFuture(true) : takeChanges(held);
-              if (audited) {
-                return audit(held, usual);
-              }
-              return (equal && !prompted ? completedFuture(false) : lastStepDiffers())
-                  .thenCompose(
-                      differs -> {
-                        this.doubted = differs && !equal;
-                        return !differs ? usual.get() : equal ? audit(held, usual) : takeWhole();
-                      });
+              return equal ? confirm(held, audited, prompted) : takeNewer(held, audited);
             },
             replica.loop());
   }
 
-  /** It ends on the state loop. */
-  private CompletableFuture<Boolean> lastStepDiffers() {
-    if (source.catalog()) {
-      return completedFuture(false);
+  private CompletableFuture<Boolean> confirm(Rr held, boolean audited, boolean prompted) {
+    if (audited) {
+      return audit(held, _ -> completedFuture(true));
     }
-    return offers
-        .lastSteps
-        .compare(client, primary.first(), upstream.zones.lastStep(apex), beganAt)
-        .thenApply(
+    return (prompted ? compareLastStep() : completedFuture(Finding.SAME))
+        .thenComposeAsync(
             finding -> {
-              unverified = finding != LastSteps.Finding.SAME;
-              return finding == LastSteps.Finding.DIFFERS;
-            });
+              unverified = finding != Finding.SAME;
+              return finding == Finding.DIFFERS
+                  ? confirm(held, true, false)
+                  : completedFuture(true);
+            },
+            replica.loop());
+  }
+
+  /**
+   * An IXFR is put on our records only once the primary's last step or its whole copy shows that
+   * both have one history. The exception is a primary that never gives a copy.
+   */
+  private CompletableFuture<Boolean> takeNewer(Rr held, boolean audited) {
+    return compareLastStep()
+        .thenComposeAsync(
+            finding -> {
+              doubted = finding == Finding.DIFFERS;
+              if (doubted) {
+                return takeWhole();
+              }
+              if (finding == Finding.SAME && !audited) {
+                return takeChanges(held);
+              }
+              return audit(
+                  held,
+                  failure ->
+                      finding == Finding.UNKNOWN && offers.forCopies.waitsOut(apex, failure)
+                          ? CompletableFuture.failedFuture(failure)
+                          : takeChanges(held));
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Finding> compareLastStep() {
+    return source.catalog()
+        ? completedFuture(Finding.SAME)
+        : LastSteps.compare(
+            client, primary.first(), upstream.zones.get(apex), upstream.zones.lastStep(apex));
   }
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */
@@ -206,63 +233,73 @@ final class Check {
     return isRefusal(failure, Refusal.Reason.UNAVAILABLE);
   }
 
-  /**
-   * Compares the zone whole, after taking each serial up to that of the copy. A primary that gives
-   * no copy is checked in the usual way.
-   */
-  private CompletableFuture<Boolean> audit(Rr held, Supplier<CompletableFuture<Boolean>> usual) {
+  /** Compares the zone whole, after taking each serial up to that of the copy. */
+  private CompletableFuture<Boolean> audit(
+      Rr held, Function<Throwable, CompletableFuture<Boolean>> withoutCopy) {
     return copy()
-        .thenApply(Optional::of)
-        .exceptionally(
+        .handleAsync(
+            (theirs, failure) -> {
+              if (failure != null) {
+                LOG.warn(
+                    "{} cannot be compared with its primary's copy: {}",
+                    apex,
+                    DnsClient.explain(failure));
+                return withoutCopy.apply(failure);
+              }
+              offers.forCopies.forget(apex);
+              return catchUp(theirs, RETRIES)
+                  .thenComposeAsync(
+                      _ -> adopt(theirs, serial(theirs) == Serials.of(held)), replica.loop());
+            },
+            replica.loop())
+        .thenCompose(Function.identity());
+  }
+
+  /**
+   * Takes each serial before that of the copy. They are left to the copy only if the primary's IXFR
+   * does not lead from our records to it, or {@linkplain #requireNoIxfr cannot be had}.
+   */
+  private CompletableFuture<Boolean> catchUp(Zone theirs, int retries) {
+    Zone ours = source.catalog() ? null : upstream.zones.get(apex);
+    if (ours == null
+        || !Serials.isNewer(serial(theirs), serial(ours))
+        || serial(theirs) == serial(ours) + 1) {
+      return completedFuture(false);
+    }
+    Rr held = requireNonNull(ours.soa());
+    return inBackground(() -> new Goal(ours, theirs, true))
+        .thenComposeAsync(goal -> stepTowards(ours, goal), replica.loop())
+        .exceptionallyAsync(
             failure -> {
-              LOG.warn(
-                  "{} cannot be compared with its primary's copy: {}",
-                  apex,
-                  DnsClient.explain(failure));
-              return Optional.empty();
-            })
+              requireNoIxfr(failure, retries > 0);
+              return Steps.FAILED;
+            },
+            replica.loop())
         .thenComposeAsync(
-            theirs ->
-                theirs.isEmpty()
-                    ? usual.get()
-                    : catchUp(theirs.get(), false, true)
-                        .thenComposeAsync(
-                            _ -> adopt(theirs.get(), serial(theirs.get()) == Serials.of(held)),
-                            replica.loop()),
+            steps -> {
+              if (steps == Steps.FAILED && retries > 0) {
+                return offers
+                    .ask(source, held)
+                    .thenComposeAsync(_ -> catchUp(theirs, retries - 1), replica.loop());
+              }
+              return steps == Steps.SOME ? catchUp(theirs, RETRIES) : completedFuture(false);
+            },
             replica.loop());
   }
 
   /**
-   * Takes each serial up to that of the copy. They are left to the copy only if the primary's IXFR
-   * does not lead there, or fails twice though the primary replies in between.
+   * Ends the check if a later one may get the IXFR that has failed, since the copy would skip its
+   * serials.
    *
-   * @param checked whether our records are in doubt, so that the deltas must be seen to end at the
-   *     copy's
+   * @param retried whether this check will ask again
    */
-  private CompletableFuture<Boolean> catchUp(Zone theirs, boolean checked, boolean firstTry) {
-    Zone ours = source.catalog() ? null : upstream.zones.get(apex);
-    if (ours == null || !Serials.isNewer(serial(theirs), serial(ours))) {
-      return completedFuture(false);
+  private void requireNoIxfr(Throwable failure, boolean retried) {
+    if (forbidsCopy(failure)) {
+      throw new CompletionException(Failures.cause(failure));
     }
-    Rr held = requireNonNull(ours.soa());
-    return inBackground(() -> new Goal(ours, theirs, checked))
-        .thenComposeAsync(goal -> stepTowards(ours, goal), replica.loop())
-        .exceptionallyComposeAsync(
-            failure ->
-                forbidsCopy(failure)
-                    ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(Steps.FAILED),
-            replica.loop())
-        .thenComposeAsync(
-            steps -> {
-              if (steps == Steps.FAILED && firstTry) {
-                return offers
-                    .ask(source, held)
-                    .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
-              }
-              return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
-            },
-            replica.loop());
+    if (!retried && !upstream.zones.maySkip(apex) && offers.forChanges.waitsOut(apex, failure)) {
+      throw new Stuck(failure);
+    }
   }
 
   /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
@@ -373,7 +410,7 @@ final class Check {
         .thenComposeAsync(
             theirs ->
                 beginAsHandedOver(theirs, true)
-                    .thenComposeAsync(_ -> catchUp(theirs, true, true), replica.loop())
+                    .thenComposeAsync(_ -> catchUp(theirs, RETRIES), replica.loop())
                     .thenComposeAsync(_ -> adopt(theirs, false), replica.loop()),
             replica.loop());
   }
@@ -381,8 +418,7 @@ final class Check {
   /**
    * Begins a zone that has moved here with the version that its deed names, so that its subscribers
    * skip no serial. That version is worked out from the copy and the primary's IXFR. The copy comes
-   * first only if that IXFR does not lead back there, or fails twice though the primary replies in
-   * between.
+   * first only if that IXFR does not lead back there, or {@linkplain #requireNoIxfr cannot be had}.
    */
   private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
     OptionalInt last = source.catalog() ? OptionalInt.empty() : upstream.zones.handedOverAt(apex);
@@ -399,9 +435,7 @@ final class Check {
             replica.background())
         .exceptionallyComposeAsync(
             failure -> {
-              if (forbidsCopy(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
+              requireNoIxfr(failure, firstTry);
               return firstTry
                   ? ask(source, from)
                       .thenComposeAsync(_ -> beginAsHandedOver(theirs, false), replica.loop())
@@ -506,8 +540,9 @@ final class Check {
               return read(address, query, reader)
                   .whenComplete(
                       (_, failure) -> {
-                        if (failure != null
-                            && reader.isIncremental()
+                        if (failure == null) {
+                          offers.forChanges.forget(apex);
+                        } else if (reader.isIncremental()
                             && !isRefusal(failure, Refusal.Reason.INVALID)) {
                           stuck.set(new Stuck(failure));
                         }
@@ -591,7 +626,7 @@ final class Check {
     boolean same = isSame(serial(theirs), Serials.of(soa));
     heap.release();
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap::hold);
-    if (same && !doubted) {
+    if (same) {
       delta = delta.filter(difference -> !isSpelling(difference, soa, theirs));
     }
     if (same && delta.isPresent()) {

@@ -306,7 +306,8 @@ public final class Refresher {
               if (check.copied) {
                 copiedAt.put(apex, check.beganAt);
                 unreportedDebts.remove(apex);
-                if ((unverified.remove(apex) || suspect || upstream.isUnverified(apex)) && confirmed) {
+                if ((unverified.remove(apex) || suspect || upstream.isUnverified(apex))
+                    && confirmed) {
                   verifiedAt.put(apex, check.beganAt);
                 }
               } else if (suspect && unverified.add(apex)) {

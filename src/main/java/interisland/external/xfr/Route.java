@@ -20,7 +20,8 @@ import org.xbill.DNS.Type;
 /**
  * The steps by which a zone goes through a primary's serials, some of which may break rules. One
  * that breaks {@link ZoneRules} is merged into the next. One that breaks only {@link Admission} may
- * be passed through, but the zone may not rest there. Each step is the exact difference between two versions, however loosely the primary worded it. One thread at a time may call.
+ * be passed through, but the zone may not rest there. Each step is the exact difference between two
+ * versions, however loosely the primary worded it. One thread at a time may call.
  */
 final class Route {
   private final Zone ours;

@@ -42,7 +42,7 @@ final class TransferReader {
   /** What a transfer brought. */
   sealed interface Result {}
 
-  /** The primary has nothing newer than the serial that was asked from. */
+  /** The primary has nothing newer than the serial that was asked from, or no steps to a goal. */
   record NothingNewer(int serial) implements Result {}
 
   record Whole(Zone zone) implements Result {}
@@ -170,7 +170,11 @@ final class TransferReader {
     } else if (opening == null) {
       open(record, isSoa);
     } else if (builder != null || (!isIncremental() && !(isSoa && from.isPresent()))) {
-      readWhole(opening, record, isSoa);
+      if (goal == null) {
+        readWhole(opening, record, isSoa);
+      } else {
+        result = new NothingNewer(Serials.of(opening));
+      }
     } else if (isSoa) {
       turn(opening, record);
     } else {

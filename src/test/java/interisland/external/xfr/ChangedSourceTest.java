@@ -121,8 +121,7 @@ class ChangedSourceTest {
   void aPrimaryThatWentBackUnseenIsFoundOutWithinTheBound() {
     String later = "later.earth. 60 IN A 10.0.0.3";
     Rig unseen = new Rig();
-    unseen.serve("earth.", 4, "old.earth. 60 IN A 10.0.0.1");
-    unseen.follow("earth.", false);
+    Stepped.follow(unseen, 4, "old.earth. 60 IN A 10.0.0.1");
     unseen.serve("earth.", 5, "new.earth. 60 IN A 10.0.0.2", later);
     unseen.transfers.put(Type.IXFR, Rig.records(5, 4, 5, later, 5));
     unseen.notifyOf("earth.");
@@ -291,6 +290,7 @@ class ChangedSourceTest {
   @ValueSource(strings = {"the same", "respelt", "whole", "merged", "worded otherwise"})
   void aSoundPrimaryIsCopiedAtMostOnceForItsLastStep(String reply) {
     step(5, 4, 5, LATER, 5);
+    rig.dialer.requests.clear();
     switch (reply) {
       case "respelt" -> retell(5, 4, OLD, 5, OLD.replace(" 60 ", " 30 "), LATER, 5);
       case "whole" -> retell(5, OLD, LATER, 5);
@@ -302,7 +302,7 @@ class ChangedSourceTest {
       rig.notifyOf("earth.");
     }
     assertThat(rig.dialer.count(Type.AXFR))
-        .isEqualTo(List.of("the same", "respelt").contains(reply) ? 1 : 2);
+        .isEqualTo(List.of("whole", "merged").contains(reply) ? 1 : 0);
     assertThat(rig.alarms()).isEmpty();
 
     long asked = rig.dialer.count(Type.IXFR);
@@ -353,19 +353,23 @@ class ChangedSourceTest {
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneThatHasLostTheStepIsFoundOutAtItsNextTimedCheck(boolean restarts, @TempDir Path folder) {
+  @Test
+  void oneThatHasLostTheStepIsFoundOutAtItsNextChange() {
     step(5, 4, 5, LATER, 5);
-    rig.scheduler.runFor(2 * Rig.BOUND_MS);
     retell(6, NEW, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, OLD, 6, 6));
     publish(6, NEW);
-    if (restarts) {
-      rig.scheduler.runFor(2000);
-      rig.replica.restart(folder);
-    }
-    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertThat(hosts()).containsExactly("new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aComparisonThatIsOwedOutlastsARestart(@TempDir Path folder) {
+    rig.order(new OwnZoneCommand.SetBound(EARTH, 100 * Rig.BOUND_MS));
+    publish(4, NEW);
+    assertThat(rig.upstream.isUnverified(EARTH)).isTrue();
+    rig.replica.restart(folder);
+    rig.scheduler.runFor(Rig.BOUND_MS + Rig.REFRESH_MS);
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
@@ -384,7 +388,9 @@ class ChangedSourceTest {
     retell(6, 4, 5, LATER, 5, 6, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, 6, 6));
     publish(6, NEW, LATER);
-    assertThat(hosts()).as("primary-back-between-checks").containsExactly("later.earth.", "new.earth.");
+    assertThat(hosts())
+        .as("primary-back-between-checks")
+        .containsExactly("later.earth.", "new.earth.");
   }
 
   @Test

@@ -57,6 +57,7 @@ class EverySerialTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whenEachStepAddsARecordThatIsThere(boolean comparedWhole) {
+    takeAStep();
     addHosts(4, 1);
     journal.replaceAll(
         step ->
@@ -75,7 +76,7 @@ class EverySerialTest {
     }
 
     assertEverySerialTaken();
-    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(comparedWhole ? 2 : 1);
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(comparedWhole ? 1 : 0);
   }
 
   @Test
@@ -145,6 +146,7 @@ class EverySerialTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whenTheChangesTogetherOutgrowTheHeap(boolean comparedWhole) {
+    takeAStep();
     addHosts(7, 300);
     if (comparedWhole) {
       readdress();
@@ -152,7 +154,7 @@ class EverySerialTest {
       rig.notifyOf("earth.");
     }
     assertEverySerialTaken();
-    assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(4);
+    assertThat(rig.dialer.count(Type.IXFR)).isEqualTo(comparedWhole ? 3 : 1 + 4);
   }
 
   @ParameterizedTest
@@ -223,6 +225,49 @@ class EverySerialTest {
     assertEverySerialTaken();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Rcode.SERVFAIL, Rcode.REFUSED, Rcode.NOTAUTH})
+  void whenABusyPrimaryTurnsIxfrsAwayForAMinute(int rcode) {
+    addHosts(3, 1);
+    failIxfrs(rcode);
+    rig.notifyOf("earth.");
+    rig.scheduler.runFor(60_000);
+    rig.dialer.script = this::answer;
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void oneThatAlwaysDoesIsFollowedByItsCopyAndThenWithoutDelay() {
+    addHosts(3, 1);
+    failIxfrs(Rcode.SERVFAIL);
+    rig.notifyOf("earth.");
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    addHosts(2, 1);
+    rig.notifyOf("earth.");
+    assertThat(serials()).containsExactly(4, 6);
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  private void failIxfrs(int rcode) {
+    rig.dialer.script =
+        request ->
+            request.getQuestion().getType() == Type.IXFR
+                ? List.of(ScriptedDialer.reply(request, rcode, List.of()))
+                : answer(request);
+  }
+
+  @Test
+  void whenASetHasTwoTtls() {
+    List<Rr> higher = records("old.earth. 300 IN TXT second");
+    change(records(), higher);
+    addHosts(1, 1);
+    change(higher, records());
+    addHosts(1, 1);
+    rig.notifyOf("earth.");
+    assertEverySerialTaken();
+  }
+
   @Test
   void aPrimaryThatGivesNoIxfrIsFollowedByItsCopy() {
     addHosts(3, 1);
@@ -260,6 +305,7 @@ class EverySerialTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whenSingleChangesOutgrowTheHeap(boolean comparedWhole) {
+    takeAStep();
     addHosts(1, 9000);
     change(journal.getLast().adds(), records());
     addHosts(1, 1);
@@ -331,6 +377,13 @@ class EverySerialTest {
     return LongStream.range(rig.ledger.oldestSequence(EARTH), rig.earth().head().sequence())
         .mapToObj(after -> Serials.of(rig.ledger.history(EARTH, after, 1 << 20).getFirst().soa()))
         .toList();
+  }
+
+  /** A zone that has a last step takes the next IXFR without a whole comparison. */
+  private void takeAStep() {
+    addHosts(1, 1);
+    rig.notifyOf("earth.");
+    rig.dialer.requests.clear();
   }
 
   private void readdress() {

@@ -47,13 +47,13 @@ class FollowingTest {
 
   @Test
   void aSerialPastTheWrapIsNewer() {
-    begin(4_000_000_000L, A);
+    Stepped.follow(rig, 4_000_000_000L, A);
     rig.serve("earth.", 1_158_658_354, B);
     rig.transfers.put(
         Type.IXFR, records(1_158_658_354, 4_000_000_000L, A, 1_158_658_354, B, 1_158_658_354));
     rig.notifyOf("earth.");
     assertThat(rig.serial()).isEqualTo(1_158_658_354);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @Test
@@ -84,30 +84,30 @@ class FollowingTest {
 
   @Test
   void zeroIsAnOrdinarySerialAcrossARestart(@TempDir Path folder) {
-    begin(0);
+    Stepped.follow(rig, 0);
     rig.replica.restart(folder);
     rig.serve("earth.", 1, A);
     rig.transfers.put(Type.IXFR, records(1, 0, 1, A, 1));
     rig.scheduler.runFor(3000);
     assertThat(at("a.earth.")).isEqualTo(records(A));
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
     assertThat(rig.upstream.follows(EARTH)).isTrue();
   }
 
   @Test
   void theLastAdditionsAreKeptAndJoinTheirSet() {
-    begin(2, A, A2, B);
+    Stepped.follow(rig, 2, A, A2, B);
     rig.serve("earth.", 3, A, A2, A3);
     rig.transfers.put(Type.IXFR, records(3, 2, B, 3, A3, 3));
     rig.notifyOf("earth.");
     assertThat(at("a.earth.")).isEqualTo(records(A, A2, A3));
     assertThat(at("b.earth.")).isEmpty();
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @Test
   void everySerialIsKeptWithItsGapsThoughTheyTakeManyCommands() {
-    begin(10);
+    Stepped.follow(rig, 10);
     List<Object> stream = new ArrayList<>(List.of(7010));
     for (int i = 0; i < 1000; i++) {
       stream.addAll(List.of(10 + 7 * i, 17 + 7 * i, "h" + i + ".earth. 60 IN A 10.0.0.1"));
@@ -116,13 +116,13 @@ class FollowingTest {
     rig.serve("earth.", 7010);
     rig.transfers.put(Type.IXFR, records(stream.toArray()));
     rig.notifyOf("earth.");
-    assertThat(rig.ledger.history(EARTH, 0, 1 << 20).stream().map(step -> Serials.of(step.soa())))
+    assertThat(rig.ledger.history(EARTH, 1, 1 << 20).stream().map(step -> Serials.of(step.soa())))
         .isEqualTo(IntStream.range(0, 1000).mapToObj(i -> 17 + 7 * i).toList());
   }
 
   @Test
   void aLargeDeltaGoesInPartsAndStaysOneSerial() {
-    begin(1);
+    Stepped.follow(rig, 1);
     List<Object> stream = new ArrayList<>(List.of(4, 1, 2, A, 2, A, 3));
     IntStream.range(0, 20_000).forEach(i -> stream.add("h" + i + ".earth. 60 IN A 10.0.0.1"));
     stream.addAll(List.of(3, 4, B, 4));
@@ -130,10 +130,10 @@ class FollowingTest {
     rig.transfers.put(Type.IXFR, records(stream.toArray()));
     rig.notifyOf("earth.");
     assertThat(rig.serial()).isEqualTo(4);
-    assertThat(rig.earth().head().sequence()).isEqualTo(3);
+    assertThat(rig.earth().head().sequence()).isEqualTo(4);
     assertThat(rig.earth().size()).isEqualTo(20_002);
-    assertThat(rig.ledger.history(EARTH, 1, 1).getFirst().pieces()).isGreaterThan(2);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.ledger.history(EARTH, 2, 1).getFirst().pieces()).isGreaterThan(2);
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @Test
@@ -161,13 +161,13 @@ class FollowingTest {
 
   @Test
   void aWholeZoneInReplyToIxfrBecomesOneDeltaWithOneSoa() {
-    begin(1, A, B);
+    Stepped.follow(rig, 1, A, B);
     rig.serve("earth.", 9, A2, B);
     rig.notifyOf("earth.");
-    assertThat(rig.ledger.history(EARTH, 0, 1 << 20).stream().map(Step::delta))
+    assertThat(rig.ledger.history(EARTH, 1, 1 << 20).stream().map(Step::delta))
         .containsExactly(new Delta(Rig.soa(EARTH, 9), records(A), records(A2)));
     assertThat(at("earth.")).extracting(Rr::type).containsExactly(Type.NS);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @Test

@@ -17,8 +17,7 @@ class IxfrAdmissionTest {
 
   @BeforeEach
   void follow() {
-    rig.serve("earth.", 1, SALT, "www.lab.earth. 60 IN A 10.0.0.1");
-    rig.follow("earth.", false);
+    Stepped.follow(rig, 1, SALT, "www.lab.earth. 60 IN A 10.0.0.1");
   }
 
   @Test
@@ -26,7 +25,7 @@ class IxfrAdmissionTest {
     long sequence = rig.earth().head().sequence();
     offer(3, 1, SALT, 2, NEW_SALT, 2, 3, DNAME, 3);
     assertThat(rig.earth().head().sequence()).isEqualTo(sequence + 2);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @Test
@@ -34,7 +33,7 @@ class IxfrAdmissionTest {
     long sequence = rig.earth().head().sequence();
     offer(3, 1, 2, NEW_SALT, 2, SALT, 3, 3);
     assertThat(rig.earth().head().sequence()).isEqualTo(sequence + 2);
-    assertThat(rig.dialer.count(Type.AXFR)).isOne();
+    assertThat(rig.dialer.count(Type.AXFR)).isZero();
   }
 
   @ParameterizedTest
@@ -42,7 +41,7 @@ class IxfrAdmissionTest {
       strings = {NEW_SALT, "lab.earth. 60 IN DNAME new.earth.", "a.old.earth. 60 IN A 10.0.0.2"})
   void whatMayBreakARuleIsJudgedWhole(String record) {
     offer(3, 1, 2, record, 2, 3, DNAME, 3);
-    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(2);
+    assertThat(rig.dialer.count(Type.AXFR)).isOne();
   }
 
   private void offer(Object... ixfr) {

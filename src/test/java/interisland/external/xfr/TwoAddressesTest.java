@@ -51,8 +51,8 @@ class TwoAddressesTest {
 
     publish(rig, 3);
     assertThat(rig.serial()).isEqualTo(3);
-    // The first copy, and the comparison that follows the first step after it.
-    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(2);
+    // The first copy, and one for each change, since these primaries give no steps.
+    assertThat(rig.dialer.count(Type.AXFR)).isEqualTo(3);
   }
 
   @Test
