@@ -27,7 +27,6 @@ import interisland.zone.Zone;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -94,6 +93,7 @@ final class Check {
   final Source source;
   private final Name apex;
   private final Advances advances;
+  private final CopyProposals copies;
 
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
@@ -143,6 +143,7 @@ final class Check {
     apex = source.apex();
     beganAt = replica.clock().now();
     advances = new Advances(source, beganAt, upstream.zones.nameRoom());
+    copies = new CopyProposals(replica, upstream.zones.copies, source, beganAt);
     turn = rounds.nextTurn();
   }
 
@@ -341,12 +342,20 @@ final class Check {
     return completedFuture(Steps.ALL);
   }
 
-  /** Makes one step to a whole version, without holding the difference on the heap. */
+  /**
+   * Makes one step to a whole version, without holding the difference on the heap. If no
+   * transaction may hold it, the version takes the zone's place as a new copy.
+   */
   private CompletableFuture<Boolean> stage(Zone ours, Zone next, boolean current) {
     heap.release();
-    return inBackground(() -> advances.series(ours, next, current))
-        .thenCompose(series -> CommandSeries.propose(replica, series))
-        .thenApply(_ -> false);
+    return inBackground(() -> new DifferenceParts(ours, next, advances.room()).fitTransaction())
+        .thenCompose(
+            fits ->
+                fits
+                    ? inBackground(() -> advances.series(ours, next, current))
+                        .thenCompose(series -> CommandSeries.propose(replica, series))
+                        .thenApply(_ -> false)
+                    : copies.supersede(serial(ours), next, current ? beganAt : 0));
   }
 
   private CompletableFuture<Boolean> step(Zone ours, List<Delta> deltas) {
@@ -449,7 +458,7 @@ final class Check {
         .thenComposeAsync(
             _ ->
                 upstream.zones.objection(earlier) == null
-                    ? install(earlier, 0)
+                    ? copies.install(earlier, 0)
                     : completedFuture(false),
             replica.loop());
   }
@@ -583,7 +592,7 @@ final class Check {
         ours == null
             || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
-      return install(theirs, beganAt);
+      return copies.install(theirs, beganAt);
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
@@ -594,31 +603,6 @@ final class Check {
                         && serial(theirs) != serial(requireNonNull(ours))
                     ? stage(ours, theirs, true)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<Boolean> install(Zone zone, long confirmedAt) {
-    return inBackground(() -> upstream.zones.copies.propose(zone))
-        .thenCompose(
-            proposal ->
-                install(proposal.parts(), confirmedAt).whenComplete((_, _) -> proposal.close()));
-  }
-
-  private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {
-    return CommandSeries.propose(
-            replica,
-            parts,
-            (index, part, last) ->
-                index == 0 && last
-                    ? new UpstreamCommand.Install(source, List.of(part), confirmedAt)
-                    : new UpstreamCommand.CopyPart(source, beganAt, index, part, last))
-        .thenComposeAsync(
-            count -> count == 1 ? completedFuture(false) : installParts(count, confirmedAt),
-            replica.loop());
-  }
-
-  private CompletableFuture<Boolean> installParts(int count, long confirmedAt) {
-    var command = new UpstreamCommand.InstallParts(source, beganAt, count, confirmedAt);
-    return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
   }
 
   private List<Supplier<UpstreamCommand>> replace(Zone ours, Zone theirs, boolean audit) {

@@ -35,6 +35,18 @@ final class DifferenceParts implements Iterator<Pieces.Part> {
     }
   }
 
+  /** Reads the parts, to tell whether one transaction may hold them all. */
+  boolean fitTransaction() {
+    long edits = 0;
+    long bytes = 0;
+    while (hasNext() && Pieces.fitsTransaction(edits, bytes)) {
+      Pieces.Part part = next();
+      edits += part.deletes().size() + part.adds().size();
+      bytes += Pieces.bytes(part.deletes(), part.adds());
+    }
+    return Pieces.fitsTransaction(edits, bytes);
+  }
+
   @Override
   public boolean hasNext() {
     if (ready.isEmpty()) {

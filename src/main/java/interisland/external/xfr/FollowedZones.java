@@ -264,30 +264,35 @@ final class FollowedZones {
     copies.add(apex, before, part.bytes(), part.last(), null);
   }
 
-  void install(UpstreamCommand.InstallParts install) {
+  /** {@code after} is the serial that the copy supersedes, if it does. */
+  void install(UpstreamCommand.InstallParts install, @Nullable Integer after) {
     Name apex = install.source().apex();
     Upload whole = new Upload(install.series(), install.parts());
     if (!whole.equals(copies.stored(apex))) {
       throw overtaken();
     }
-    install(install.source(), copies.result(apex, whole, null), install.confirmedAt());
+    install(install.source(), copies.result(apex, whole, null), install.confirmedAt(), after);
   }
 
   void install(Install install) {
     ZoneEditor.Builder builder = replica.zones().newBuilder(install.source().apex());
     install.parts().forEach(part -> CopyCodec.decode(part, builder::add));
-    install(install.source(), Ledger.Copy.of(builder.finish()), install.confirmedAt());
+    install(install.source(), Ledger.Copy.of(builder.finish()), install.confirmedAt(), null);
   }
 
   /**
-   * Takes a zone's first copy, or one that is rewound. One from before the primary's serial was
-   * confirmed at 0.
+   * Takes a zone's first copy, or one that is rewound or supersedes a serial. One from before the
+   * primary's serial was confirmed at 0.
    */
-  private void install(Source source, Ledger.Copy copy, long confirmedAt) {
+  private void install(Source source, Ledger.Copy copy, long confirmedAt, @Nullable Integer after) {
     Name apex = source.apex();
     Zone old = get(apex);
     Zone built = copy.built();
-    if (old == null ? objection(built) != null : !isRewound(apex)) {
+    boolean due =
+        after != null
+            ? old != null && Serials.of(requireNonNull(old.soa())) == after
+            : old == null ? objection(built) == null : isRewound(apex);
+    if (!due) {
       throw overtaken();
     }
     serials.admitFromPrimary(apex, Serials.of(requireNonNull(built.soa())));

@@ -27,8 +27,7 @@ final class NextVersion {
   private final HeapShare.Lease heap;
   private final List<LongStream.Builder> deletions =
       new ArrayList<>(Stream.generate(LongStream::builder).limit(GROUPS).toList());
-  private long edits;
-  private long bytes;
+  private long addedBytes;
 
   /** A refused record must not end the transfer, since a later serial may mend it. */
   private @Nullable Refusal refused;
@@ -39,7 +38,6 @@ final class NextVersion {
   }
 
   void delete(Rr record) {
-    count(record);
     heap.hold(Long.BYTES);
     long hash = Goal.hash(record);
     deletions.get(Math.floorMod(hash, GROUPS)).add(hash);
@@ -47,7 +45,8 @@ final class NextVersion {
 
   /** Takes an addition, or the new SOA. */
   void add(Rr record) {
-    count(record);
+    addedBytes += Pieces.bytes(List.of(), List.of(record));
+    TransferReader.requireWithin(addedBytes, TransferReader.MAX_WHOLE_BYTES);
     if (refused == null) {
       try {
         builder.add(record);
@@ -81,10 +80,5 @@ final class NextVersion {
       throw DnsClient.unsound("its IXFR deletes a record that is not here");
     }
     return builder.finish();
-  }
-
-  private void count(Rr record) {
-    bytes += Pieces.bytes(List.of(), List.of(record));
-    Pieces.checkTransaction(++edits, bytes);
   }
 }

@@ -33,7 +33,10 @@ import org.xbill.DNS.Type;
 final class TransferReader {
   static final long MAX_WHOLE_BYTES = 4L << 30;
 
-  /** Deltas wait on the heap. Those past this, but for the first, are left for the next IXFR. */
+  /**
+   * Deltas wait on the heap. Those past this are left for the next IXFR, and a first one is built
+   * as a version.
+   */
   static final long MAX_DELTA_BYTES = 256L << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TransferReader.class);
@@ -300,13 +303,13 @@ final class TransferReader {
   private boolean fits(Rr record) {
     try {
       heap.hold(record);
-      return deltas.isEmpty() || heap.bytes() <= MAX_DELTA_BYTES;
+      return heap.bytes() <= MAX_DELTA_BYTES;
     } catch (Refusal _) {
       return false;
     }
   }
 
-  private static void requireWithin(long bytes, long limit) {
+  static void requireWithin(long bytes, long limit) {
     if (bytes > limit) {
       throw new Refusal(Refusal.Reason.TOO_LARGE, "the transfer is over " + (limit >> 20) + " MiB");
     }

@@ -336,7 +336,9 @@ public final class Upstream implements StateModule<UpstreamCommand> {
         zones.keep(part);
       }
       case UpstreamCommand.InstallParts install ->
-          install(install.source(), install.confirmedAt(), () -> zones.install(install));
+          install(install.source(), install.confirmedAt(), () -> zones.install(install, null));
+      case UpstreamCommand.Supersede(var copy, int serial) ->
+          install(copy.source(), copy.confirmedAt(), () -> zones.install(copy, serial));
       case Advance advance -> advance(advance, () -> zones.advance(advance));
       case UpstreamCommand.Part part -> advance(part.advance(), () -> zones.advance(part));
       case UpstreamCommand.Seen(Source catalog, int serial) -> {

@@ -60,6 +60,9 @@ public sealed interface UpstreamCommand extends Command<List<Name>> {
   record InstallParts(Source source, long series, int parts, long confirmedAt)
       implements UpstreamCommand {}
 
+  /** As {@link InstallParts}, for the version after a serial, if no transaction holds that step. */
+  record Supersede(InstallParts copy, int serial) implements UpstreamCommand {}
+
   /**
    * Deltas, end to end, that follow a serial.
    *

@@ -86,8 +86,12 @@ public final class Pieces {
     return record.owner().length() + record.data().length + Records.HEADER_BYTES;
   }
 
+  public static boolean fitsTransaction(long edits, long bytes) {
+    return edits <= ScriptReader.MAX_EDITS && bytes <= MAX_TRANSACTION_BYTES;
+  }
+
   public static void checkTransaction(long edits, long bytes) {
-    if (edits > ScriptReader.MAX_EDITS || bytes > MAX_TRANSACTION_BYTES) {
+    if (!fitsTransaction(edits, bytes)) {
       throw new Refusal(
           Refusal.Reason.TOO_LARGE,
           "a transaction may hold at most %d edits, and %d MiB"
