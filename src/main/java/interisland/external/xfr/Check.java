@@ -237,10 +237,12 @@ final class Check {
   /** Compares the zone whole, after taking each serial up to that of the copy. */
   private CompletableFuture<Boolean> audit(
       Rr held, Function<Throwable, CompletableFuture<Boolean>> withoutCopy) {
-    return copy()
-        .handleAsync(
-            (theirs, failure) -> {
-              if (failure != null) {
+    CompletableFuture<Zone> copying = copy();
+    return copying.handle((_, failure) -> failure != null)
+        .thenComposeAsync(
+            failed -> {
+              if (failed) {
+                Throwable failure = copying.exceptionNow();
                 LOG.warn(
                     "{} cannot be compared with its primary's copy: {}",
                     apex,
@@ -248,12 +250,12 @@ final class Check {
                 return withoutCopy.apply(failure);
               }
               offers.forCopies.forget(apex);
+Zone theirs = copying.resultNow();
               return catchUp(theirs, RETRIES)
                   .thenComposeAsync(
                       _ -> adopt(theirs, serial(theirs) == Serials.of(held)), replica.loop());
             },
-            replica.loop())
-        .thenCompose(Function.identity());
+            replica.loop());
   }
 
   /**
