@@ -16,6 +16,7 @@ import interisland.node.config.ZoneSource;
 import interisland.node.gateway.Genesis;
 import interisland.node.recovery.FoundingNote;
 import interisland.node.recovery.NewSiteMark;
+import interisland.origin.update.Signatures;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.ticket.Tickets;
 import interisland.zone.file.ZoneFiles;
@@ -147,6 +148,10 @@ public final class Founder {
     List<Command<?>> orders = new ArrayList<>(gateway.orders());
     for (ZoneSource source : gateway.zones()) {
       for (ZoneText text : ZoneFiles.readTexts(List.of(source.path()))) {
+        // An export was served as it is, and `form` has no --force for it.
+        if (text.base() == null) {
+          Signatures.checkWhole(text.zone());
+        }
         zones.add(new Genesis.OwnZone(text.zone(), source.staleAfterMs(), text.base()));
         if (text.hidden()) {
           orders.add(new FeedCommand.Hide(List.of(new ZonePattern(text.zone().apex()))));

@@ -70,8 +70,7 @@ final class Move implements Story {
     hasParent = zones.random.nextBoolean();
     wildcard = Workload.below("*", apex);
     hides = zones.random.nextInt(4) == 0;
-    // An export also brings keys, which can cut off the papers that older ones have signed.
-    hurries = zones.random.nextInt(3) == 0 && !zones.rotatesKeys();
+    hurries = zones.random.nextInt(3) == 0;
     watch = new MoveWatch(zones, apex, www, wildcard);
     secrets = new MovedSecrets(zones, apex, www);
     serials = zones.watchSerials(apex);
@@ -252,15 +251,14 @@ final class Move implements Story {
     }
     Zone present = island.state().view().zones().get(apex);
     boolean added = present != null && present.info().origin().equals(site.name());
+    boolean free = present == null || island.feeds().localPlaces().mayReplaceReplica(apex);
     if (hurries && !added && !zones.hasRestored() && island.feeds().awaitsPapers(apex)) {
-      return lastExport()
-          .filter(_ -> present == null)
-          .map(export -> () -> zones.add(site, export, true));
+      return lastExport().filter(_ -> free).map(export -> () -> zones.add(site, export, true));
     }
     if (island.suffixes().closed().contains(apex)) {
       return Optional.of(() -> open(site));
     }
-    return present == null ? Optional.of(() -> add(island)) : Optional.empty();
+    return free ? Optional.of(() -> add(island)) : Optional.empty();
   }
 
   /** Papers name no version if the suffix was opened and passed on ahead of the earlier ones. */
@@ -302,7 +300,7 @@ final class Move implements Story {
 
   private void open(Site site) {
     if (secrets.repeatAt(site)) {
-      serials.opened(site);
+
       zones.order(site, new FeedCommand.Open(List.of(apex)));
     }
   }

@@ -238,7 +238,8 @@ final class Check {
   private CompletableFuture<Boolean> audit(
       Rr held, Function<Throwable, CompletableFuture<Boolean>> withoutCopy) {
     CompletableFuture<Zone> copying = copy();
-    return copying.handle((_, failure) -> failure != null)
+    return copying
+        .handle((_, failure) -> failure != null)
         .thenComposeAsync(
             failed -> {
               if (failed) {
@@ -250,7 +251,7 @@ final class Check {
                 return withoutCopy.apply(failure);
               }
               offers.forCopies.forget(apex);
-Zone theirs = copying.resultNow();
+              Zone theirs = copying.resultNow();
               return catchUp(theirs, RETRIES)
                   .thenComposeAsync(
                       _ -> adopt(theirs, serial(theirs) == Serials.of(held)), replica.loop());

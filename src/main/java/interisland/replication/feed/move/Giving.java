@@ -16,12 +16,14 @@ import interisland.origin.serial.UnseenSerials;
 import interisland.origin.suffixes.OwnSuffixes;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.publish.Hiding;
+import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.registry.FollowerTable;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.ZoneSettings;
 import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
@@ -32,6 +34,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +72,7 @@ public record Giving(Context context, Registry registry) {
     return registry.topology().isIsland(taker)
         && context.directory().keyring().knows(taker)
         && !context.transport().isOutdated(taker)
-        && !registry.tenures.isClosedForPapers(title.suffix())
+        && !registry.tenures.mustAwaitPapers(title.suffix())
         && isSureOf(title.suffix());
   }
 
@@ -113,20 +116,51 @@ public record Giving(Context context, Registry registry) {
     if (deed != null && deed.holder().equals(context.island())) {
       context.directory().convey(deed, new byte[0]);
     } else if (deed != null) {
-      List<Zone> leaving = currentZones(goesWith(deed.suffix()));
-      convey(deed, papers(deed.suffix(), hiding), apart);
-      leaving.forEach(zone -> registry.tenures.handOver(zone.apex(), deed));
+      for (Zone zone : currentZones(goesWith(deed.suffix()))) {
+        registry.tenures.handOver(zone.apex(), deed);
+        new Partings(context, registry).leaveUnlisted(zone);
+      }
+      Papers papers = papers(deed.suffix(), hiding);
+      tellEarlierHolders(deed, papers);
+      convey(deed, papers, apart);
     }
     return deed != null;
   }
 
+  /**
+   * A taker that lists a zone ahead of its papers begins a strand at our last version. Earlier
+   * holders would take that for a sign of a {@code hide}, and drop their tails.
+   */
+  private void tellEarlierHolders(Deed deed, Papers papers) {
+    List<Control.Run> strands = new ArrayList<>();
+    for (FollowerTable.Followed zone : requireNonNull(papers.followed()).all()) {
+      Strand strand = zone.strand();
+      if (strand != null && strand.began() != strand.reached() && !registry.isHidden(zone.apex())) {
+        strands.add(new Control.Run(zone.apex(), strand.began(), strand.reached()));
+      }
+    }
+    for (String island :
+        requireNonNull(registry.topology().federation.title(deed.suffix())).islands()) {
+      if (registry.topology().isIsland(island)
+          && !List.of(context.island(), deed.holder()).contains(island)) {
+        strands.stream()
+            .gather(Gatherers.windowFixed(Control.MAX_PLACES))
+            .forEach(
+                some ->
+                    context.send(
+                        island, new Control(context.island(), 0, new Control.HandedOn(some))));
+      }
+    }
+  }
+
   private void convey(Deed deed, Papers papers, boolean apart) {
     byte[] whole = papers.toBytes();
-    if (!apart && whole.length <= Directory.MAX_PAPERS_BYTES) {
-      context.directory().convey(deed, whole);
-    } else {
-      context.directory().convey(deed, papers.toAbridgedBytes(deed.suffix()));
-      new LongPapers(context, registry.tenures).send(deed, whole);
+    boolean isLong = apart || whole.length > Directory.MAX_PAPERS_BYTES;
+    context.directory().convey(deed, isLong ? papers.toAbridgedBytes(deed.suffix()) : whole);
+    new MissingPapers(context, registry).keep(deed, whole, isLong);
+    if (isLong) {
+      new LongPapers(context, registry.tenures)
+          .send(deed.holder(), deed.suffix(), deed.generation(), whole);
     }
   }
 
@@ -177,7 +211,10 @@ public record Giving(Context context, Registry registry) {
         settings(goes),
         promises.keySet().stream().filter(this::isOverlapped).toList(),
         false,
-        leap);
+        leap,
+        apexes.stream()
+            .map(apex -> registry.tenures.breaks.toHandOver(registry.takeOwn(), apex.name(), held))
+            .toList());
   }
 
   /**

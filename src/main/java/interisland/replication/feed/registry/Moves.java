@@ -1,5 +1,7 @@
 package interisland.replication.feed.registry;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
@@ -10,13 +12,16 @@ import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.feed.model.FeedEvents;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.Resumptions;
 import interisland.zone.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -32,8 +37,11 @@ public final class Moves {
   /** Our own zones under another island's deed. This follows from the zones and the deeds. */
   private final NavigableSet<Name> ceded = new TreeSet<>();
 
-  /** The ceded and local zones that were replaced or removed in this log entry. */
-  private final SortedSet<Name> vacated = new TreeSet<>();
+  /**
+   * The ceded and local zones that were replaced or removed. It is stored, as the last steps of a
+   * log entry may leave some for the next.
+   */
+  private final SortedSet<Name> vacated;
 
   private final Context context;
   private final Registry registry;
@@ -43,6 +51,7 @@ public final class Moves {
     this.events = events;
     this.context = context;
     this.registry = registry;
+    vacated = registry.tenures.state.vacated;
     findCeded();
   }
 
@@ -63,6 +72,7 @@ public final class Moves {
   /** After deeds or lists changed: zones that an origin lost go first, and then the gained come. */
   void reassign(Replicas replicas, Serving serving) {
     findCeded();
+    registry.tenures.awaited().forEach((apex, promise) -> parkIfPromised(replicas, apex, promise));
     for (Name apex :
         Stream.concat(ceded.stream(), registry.takeOwn().tails.all().keySet().stream()).toList()) {
       String holder = registry.tenures.deeds().holder(apex);
@@ -91,6 +101,23 @@ public final class Moves {
               subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
     }
     events.tell(new FeedEvent.SuffixesMoved());
+  }
+
+  /** A replica that the deed names has lost nothing, so it need not wait for its origin's list. */
+  private void parkIfPromised(Replicas replicas, Name apex, Papers.Promise promise) {
+    Zone zone = context.zone(apex);
+    Feed feed = zone == null ? null : registry.peek(zone.info().origin());
+    Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
+    if (zone != null
+        && feed != null
+        && listing != null
+        && feed.held(listing.id()) != null
+        && promise.matches(zone.head().digest())
+        && !keeps(zone)) {
+      registry.follow(feed.origin).endSession();
+      replicas.letGo(feed, listing);
+      var _ = new Carrying(context, registry, replicas).park(feed, apex, null);
+    }
   }
 
   /** A reply can bring a partial replica before any list has named it. */
@@ -258,7 +285,17 @@ public final class Moves {
     return feed != null
         && listing != null
         && !listing.hasMoved()
-        && registry.claims.speaksFor(feed, apex);
+        && registry.claims.speaksFor(feed, apex)
+        && !(requireNonNull(context.zone(apex)).whole() && isUnchecked(feed, apex));
+  }
+
+  /** Whether the holder has listed another version than ours before any papers could refuse it. */
+  private boolean isUnchecked(Feed holder, Name apex) {
+    Resumptions told = holder.heartbeat.resumptions();
+    Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
+    long ours = Control.Version.checkOf(requireNonNull(context.zone(apex)).head().digest());
+    return Objects.equals(told.firstCopies().get(apex), Strand.sequenceWithoutPapers(deed))
+        && !Objects.equals(told.strands().get(apex), ours);
   }
 
   private @Nullable Feed holdersFeed(Name apex) {
