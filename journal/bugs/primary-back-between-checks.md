@@ -65,6 +65,4 @@ An independent check, by reading, found that only the leader remembers that a co
 
 A primary that restarts sends NOTIFY. So one that brings no change, over a minute after the last change, now has the zone compared whole even if the last step is the same. That is done at most hourly. `soIsOneWhoseLastStepIsTheSameInBothLives` passes. A step that cannot be compared [no longer waits](../trusting-a-primarys-ixfr.md) for a later check.
 
-Two cases are left, each with an expected failure in `ChangedSourceTest`: the primary passes our serial after the same last step, or it stops at our serial and sends no NOTIFY. In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.
-
-`SilentRestoreTest` is the expected failure for a primary that stops at our serial and sends no NOTIFY (W3).
+Two cases are left, each with an expected failure: the primary passes our serial after the same last step (`ChangedSourceTest`), or it stops at our serial and sends no NOTIFY (`SilentRestoreTest`). In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.

@@ -394,14 +394,6 @@ class ChangedSourceTest {
   }
 
   @Test
-  @KnownBug("primary-back-between-checks")
-  void soIsOneThatStopsAtOurSerialAndSendsNoNotify() {
-    rig.serve("earth.", 4, NEW);
-    rig.scheduler.runFor(2 * Rig.REFRESH_MS);
-    assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
-  }
-
-  @Test
   void anAddressThatLaggedMayFoldTheCaseOfNames() {
     String pointer = "_ipp._tcp.earth. 60 IN PTR %s._ipp._tcp.earth.";
     publish(5, pointer.formatted("Office"));
