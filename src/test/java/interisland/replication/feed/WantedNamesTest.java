@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.external.resolver.Outside;
@@ -219,6 +220,65 @@ class WantedNamesTest {
             sea.scheduler.runUntil(() -> mars.zone("earth.").verdict(Name.of(WWW)) == null, 60_000))
         .isTrue();
     assertThat(status(WWW, Type.A)).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void noNameMissesAtAnyMomentOfASplitOrAMerge(boolean split, boolean busy) {
+    String[] names =
+        IntStream.range(0, 3000).mapToObj("n%d.lab.earth."::formatted).toArray(String[]::new);
+    String[] records =
+        Stream.of(names).map(name -> name + " 60 IN A 10.0.0.1").toArray(String[]::new);
+    earth.change("earth.", List.of(), records);
+    if (!split) {
+      install("lab.earth.", MockSigner.UNSIGNED, records);
+    }
+    preload(names);
+    contact();
+    sea.network.bytesPerSecond = 500;
+
+    if (split) {
+      install("lab.earth.", MockSigner.UNSIGNED, records);
+    } else {
+      earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
+    }
+    for (int step = 0; step < 400; step++) {
+      if (busy) {
+        earth.edit("earth.");
+      }
+      sea.run(300);
+      assertThat(names).allMatch(name -> status(name, Type.A) == Status.OK);
+    }
+
+    sea.network.bytesPerSecond = 1_000_000;
+    contact();
+    Zone home = mars.zone(split ? "lab.earth." : "earth.");
+    assertThat(names).allMatch(name -> home.verdict(Name.of(name)) != null);
+    assertThat(mars.zones().formers()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("KO90")
+  void aNameStaysThoughASplitIsUndoneBeforeItsReplyHasCome() {
+    earth.change("earth.", List.of(), ADDRESS);
+    preload(WWW);
+    contact();
+    sea.network.damage =
+        message -> {
+          sea.network.notBeforeNanos =
+              message.channel() == Transport.Channel.REPLY
+                  ? mars.replica.state.loop().nanos() + 20_000_000_000L
+                  : 0;
+          return message;
+        };
+
+    install("lab.earth.", MockSigner.UNSIGNED, ADDRESS);
+    sea.run(3000);
+    earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
+
+    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) != Status.OK, 60_000))
+        .as("KO90")
+        .isFalse();
   }
 
   @Test
