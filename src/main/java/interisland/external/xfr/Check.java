@@ -13,6 +13,7 @@ import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
+import interisland.external.xfr.LastSteps.Finding;
 import interisland.external.xfr.TransferReader.Deltas;
 import interisland.external.xfr.TransferReader.FirstDeltas;
 import interisland.external.xfr.TransferReader.LargeDelta;
@@ -26,7 +27,6 @@ import interisland.zone.Zone;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -52,6 +53,9 @@ import org.xbill.DNS.Type;
  */
 final class Check {
   private static final Logger LOG = LoggerFactory.getLogger(Check.class);
+
+  /** How often one check asks again for the steps to a copy. */
+  private static final int RETRIES = 2;
 
   /** The primary's serial is not one that may follow ours. */
   static final class Behind extends RuntimeException {
@@ -89,6 +93,7 @@ final class Check {
   final Source source;
   private final Name apex;
   private final Advances advances;
+  private final CopyProposals copies;
 
   /** Whatever the primary says was true at this time or later. */
   final long beganAt;
@@ -103,7 +108,7 @@ final class Check {
   boolean doubted;
 
   /**
-   * Whether the zone's last step was to be compared with the primary's, and was not seen to be the
+   * Whether a check that was asked for found no change, and the last step was not seen to be the
    * same.
    */
   boolean unverified;
@@ -138,6 +143,7 @@ final class Check {
     apex = source.apex();
     beganAt = replica.clock().now();
     advances = new Advances(source, beganAt, upstream.zones.nameRoom());
+    copies = new CopyProposals(replica, upstream.zones.copies, source, beganAt);
     turn = rounds.nextTurn();
   }
 
@@ -171,34 +177,56 @@ final class Check {
               if (this.doubted || (!equal && (same || source.catalog()))) {
                 return takeWhole();
               }
-              Supplier<CompletableFuture<Boolean>> usual =
-                  () -> equal ? completedFuture(true) : takeChanges(held);
-              if (audited) {
-                return audit(held, usual);
-              }
-              return (equal && !prompted ? completedFuture(false) : lastStepDiffers())
-                  .thenCompose(
-                      differs -> {
-                        this.doubted = differs && !equal;
-                        return !differs ? usual.get() : equal ? audit(held, usual) : takeWhole();
-                      });
+              return equal ? confirm(held, audited, prompted) : takeNewer(held, audited);
             },
             replica.loop());
   }
 
-  /** It ends on the state loop. */
-  private CompletableFuture<Boolean> lastStepDiffers() {
-    if (source.catalog()) {
-      return completedFuture(false);
+  private CompletableFuture<Boolean> confirm(Rr held, boolean audited, boolean prompted) {
+    if (audited) {
+      return audit(held, _ -> completedFuture(true));
     }
-    return offers
-        .lastSteps
-        .compare(client, primary.first(), upstream.zones.lastStep(apex), beganAt)
-        .thenApply(
+    return (prompted ? compareLastStep() : completedFuture(Finding.SAME))
+        .thenComposeAsync(
             finding -> {
-              unverified = finding != LastSteps.Finding.SAME;
-              return finding == LastSteps.Finding.DIFFERS;
-            });
+              unverified = finding != Finding.SAME;
+              return finding == Finding.DIFFERS
+                  ? confirm(held, true, false)
+                  : completedFuture(true);
+            },
+            replica.loop());
+  }
+
+  /**
+   * An IXFR is put on our records only once the primary's last step or its whole copy shows that
+   * both have one history. The exception is a primary that never gives a copy.
+   */
+  private CompletableFuture<Boolean> takeNewer(Rr held, boolean audited) {
+    return compareLastStep()
+        .thenComposeAsync(
+            finding -> {
+              doubted = finding == Finding.DIFFERS;
+              if (doubted) {
+                return takeWhole();
+              }
+              if (finding == Finding.SAME && !audited) {
+                return takeChanges(held);
+              }
+              return audit(
+                  held,
+                  failure ->
+                      finding == Finding.UNKNOWN && offers.forCopies.waitsOut(apex, failure)
+                          ? CompletableFuture.failedFuture(failure)
+                          : takeChanges(held));
+            },
+            replica.loop());
+  }
+
+  private CompletableFuture<Finding> compareLastStep() {
+    return source.catalog()
+        ? completedFuture(Finding.SAME)
+        : LastSteps.compare(
+            client, primary.first(), upstream.zones.get(apex), upstream.zones.lastStep(apex));
   }
 
   /** Whether a failure is the trouble of this island's own log, and not the primary's. */
@@ -206,63 +234,76 @@ final class Check {
     return isRefusal(failure, Refusal.Reason.UNAVAILABLE);
   }
 
-  /**
-   * Compares the zone whole, after taking each serial up to that of the copy. A primary that gives
-   * no copy is checked in the usual way.
-   */
-  private CompletableFuture<Boolean> audit(Rr held, Supplier<CompletableFuture<Boolean>> usual) {
-    return copy()
-        .thenApply(Optional::of)
-        .exceptionally(
-            failure -> {
-              LOG.warn(
-                  "{} cannot be compared with its primary's copy: {}",
-                  apex,
-                  DnsClient.explain(failure));
-              return Optional.empty();
-            })
+  /** Compares the zone whole, after taking each serial up to that of the copy. */
+  private CompletableFuture<Boolean> audit(
+      Rr held, Function<Throwable, CompletableFuture<Boolean>> withoutCopy) {
+    CompletableFuture<Zone> copying = copy();
+    return copying
+        .handle((_, failure) -> failure != null)
         .thenComposeAsync(
-            theirs ->
-                theirs.isEmpty()
-                    ? usual.get()
-                    : catchUp(theirs.get(), false, true)
-                        .thenComposeAsync(
-                            _ -> adopt(theirs.get(), serial(theirs.get()) == Serials.of(held)),
-                            replica.loop()),
+            failed -> {
+              if (failed) {
+                Throwable failure = copying.exceptionNow();
+                LOG.warn(
+                    "{} cannot be compared with its primary's copy: {}",
+                    apex,
+                    DnsClient.explain(failure));
+                return withoutCopy.apply(failure);
+              }
+              offers.forCopies.forget(apex);
+              Zone theirs = copying.resultNow();
+              return catchUp(theirs, RETRIES)
+                  .thenComposeAsync(
+                      _ -> adopt(theirs, serial(theirs) == Serials.of(held)), replica.loop());
+            },
             replica.loop());
   }
 
   /**
-   * Takes each serial up to that of the copy. They are left to the copy only if the primary's IXFR
-   * does not lead there, or fails twice though the primary replies in between.
-   *
-   * @param checked whether our records are in doubt, so that the deltas must be seen to end at the
-   *     copy's
+   * Takes each serial before that of the copy. They are left to the copy only if the primary's IXFR
+   * does not lead from our records to it, or {@linkplain #requireNoIxfr cannot be had}.
    */
-  private CompletableFuture<Boolean> catchUp(Zone theirs, boolean checked, boolean firstTry) {
+  private CompletableFuture<Boolean> catchUp(Zone theirs, int retries) {
     Zone ours = source.catalog() ? null : upstream.zones.get(apex);
-    if (ours == null || !Serials.isNewer(serial(theirs), serial(ours))) {
+    if (ours == null
+        || !Serials.isNewer(serial(theirs), serial(ours))
+        || serial(theirs) == serial(ours) + 1) {
       return completedFuture(false);
     }
     Rr held = requireNonNull(ours.soa());
-    return inBackground(() -> new Goal(ours, theirs, checked))
+    return inBackground(() -> new Goal(ours, theirs, true))
         .thenComposeAsync(goal -> stepTowards(ours, goal), replica.loop())
-        .exceptionallyComposeAsync(
-            failure ->
-                forbidsCopy(failure)
-                    ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(Steps.FAILED),
+        .exceptionallyAsync(
+            failure -> {
+              requireNoIxfr(failure, retries > 0);
+              return Steps.FAILED;
+            },
             replica.loop())
         .thenComposeAsync(
             steps -> {
-              if (steps == Steps.FAILED && firstTry) {
+              if (steps == Steps.FAILED && retries > 0) {
                 return offers
                     .ask(source, held)
-                    .thenComposeAsync(_ -> catchUp(theirs, checked, false), replica.loop());
+                    .thenComposeAsync(_ -> catchUp(theirs, retries - 1), replica.loop());
               }
-              return steps == Steps.SOME ? catchUp(theirs, checked, true) : completedFuture(false);
+              return steps == Steps.SOME ? catchUp(theirs, RETRIES) : completedFuture(false);
             },
             replica.loop());
+  }
+
+  /**
+   * Ends the check if a later one may get the IXFR that has failed, since the copy would skip its
+   * serials.
+   *
+   * @param retried whether this check will ask again
+   */
+  private void requireNoIxfr(Throwable failure, boolean retried) {
+    if (forbidsCopy(failure)) {
+      throw new CompletionException(Failures.cause(failure));
+    }
+    if (!retried && !upstream.zones.maySkip(apex) && offers.forChanges.waitsOut(apex, failure)) {
+      throw new Stuck(failure);
+    }
   }
 
   /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
@@ -304,12 +345,20 @@ final class Check {
     return completedFuture(Steps.ALL);
   }
 
-  /** Makes one step to a whole version, without holding the difference on the heap. */
+  /**
+   * Makes one step to a whole version, without holding the difference on the heap. If no
+   * transaction may hold it, the version takes the zone's place as a new copy.
+   */
   private CompletableFuture<Boolean> stage(Zone ours, Zone next, boolean current) {
     heap.release();
-    return inBackground(() -> advances.series(ours, next, current))
-        .thenCompose(series -> CommandSeries.propose(replica, series))
-        .thenApply(_ -> false);
+    return inBackground(() -> new DifferenceParts(ours, next, advances.room()).fitTransaction())
+        .thenCompose(
+            fits ->
+                fits
+                    ? inBackground(() -> advances.series(ours, next, current))
+                        .thenCompose(series -> CommandSeries.propose(replica, series))
+                        .thenApply(_ -> false)
+                    : copies.supersede(serial(ours), next, current ? beganAt : 0));
   }
 
   private CompletableFuture<Boolean> step(Zone ours, List<Delta> deltas) {
@@ -373,7 +422,7 @@ final class Check {
         .thenComposeAsync(
             theirs ->
                 beginAsHandedOver(theirs, true)
-                    .thenComposeAsync(_ -> catchUp(theirs, true, true), replica.loop())
+                    .thenComposeAsync(_ -> catchUp(theirs, RETRIES), replica.loop())
                     .thenComposeAsync(_ -> adopt(theirs, false), replica.loop()),
             replica.loop());
   }
@@ -381,8 +430,7 @@ final class Check {
   /**
    * Begins a zone that has moved here with the version that its deed names, so that its subscribers
    * skip no serial. That version is worked out from the copy and the primary's IXFR. The copy comes
-   * first only if that IXFR does not lead back there, or fails twice though the primary replies in
-   * between.
+   * first only if that IXFR does not lead back there, or {@linkplain #requireNoIxfr cannot be had}.
    */
   private CompletableFuture<Boolean> beginAsHandedOver(Zone theirs, boolean firstTry) {
     OptionalInt last = source.catalog() ? OptionalInt.empty() : upstream.zones.handedOverAt(apex);
@@ -399,9 +447,7 @@ final class Check {
             replica.background())
         .exceptionallyComposeAsync(
             failure -> {
-              if (forbidsCopy(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
+              requireNoIxfr(failure, firstTry);
               return firstTry
                   ? ask(source, from)
                       .thenComposeAsync(_ -> beginAsHandedOver(theirs, false), replica.loop())
@@ -415,7 +461,7 @@ final class Check {
         .thenComposeAsync(
             _ ->
                 upstream.zones.objection(earlier) == null
-                    ? install(earlier, 0)
+                    ? copies.install(earlier, 0)
                     : completedFuture(false),
             replica.loop());
   }
@@ -506,8 +552,9 @@ final class Check {
               return read(address, query, reader)
                   .whenComplete(
                       (_, failure) -> {
-                        if (failure != null
-                            && reader.isIncremental()
+                        if (failure == null) {
+                          offers.forChanges.forget(apex);
+                        } else if (reader.isIncremental()
                             && !isRefusal(failure, Refusal.Reason.INVALID)) {
                           stuck.set(new Stuck(failure));
                         }
@@ -548,7 +595,7 @@ final class Check {
         ours == null
             || (upstream.zones.isRewound(apex) && !Serials.isNewer(serial(theirs), serial(ours)));
     if (afresh) {
-      return install(theirs, beganAt);
+      return copies.install(theirs, beganAt);
     }
     return inBackground(() -> replace(requireNonNull(ours), theirs, audit))
         .thenCompose(
@@ -561,37 +608,12 @@ final class Check {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Boolean> install(Zone zone, long confirmedAt) {
-    return inBackground(() -> upstream.zones.copies.propose(zone))
-        .thenCompose(
-            proposal ->
-                install(proposal.parts(), confirmedAt).whenComplete((_, _) -> proposal.close()));
-  }
-
-  private CompletableFuture<Boolean> install(Iterator<byte[]> parts, long confirmedAt) {
-    return CommandSeries.propose(
-            replica,
-            parts,
-            (index, part, last) ->
-                index == 0 && last
-                    ? new UpstreamCommand.Install(source, List.of(part), confirmedAt)
-                    : new UpstreamCommand.CopyPart(source, beganAt, index, part, last))
-        .thenComposeAsync(
-            count -> count == 1 ? completedFuture(false) : installParts(count, confirmedAt),
-            replica.loop());
-  }
-
-  private CompletableFuture<Boolean> installParts(int count, long confirmedAt) {
-    var command = new UpstreamCommand.InstallParts(source, beganAt, count, confirmedAt);
-    return upstream.zones.copies.built(apex).thenCompose(_ -> proposeInTurn(List.of(command)));
-  }
-
   private List<Supplier<UpstreamCommand>> replace(Zone ours, Zone theirs, boolean audit) {
     Rr soa = requireNonNull(ours.soa());
     boolean same = isSame(serial(theirs), Serials.of(soa));
     heap.release();
     Optional<Delta> delta = ZoneDifference.between(ours, theirs, heap::hold);
-    if (same && !doubted) {
+    if (same) {
       delta = delta.filter(difference -> !isSpelling(difference, soa, theirs));
     }
     if (same && delta.isPresent()) {
