@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * waits for no leader and no state loop. Addresses take turns. Any thread may call.
  */
 public final class BatchingIssuer implements TicketIssuer {
+  /** What a usual answer adds to the disk, and to the room that checkpoints need. */
+  private static final long ANSWER_BYTES = 512;
+
   /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
   static final int MAX_QUEUED = 16_384;
 
@@ -220,6 +223,12 @@ public final class BatchingIssuer implements TicketIssuer {
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
 
+    /** No more fetches begin than there is room for the answers of, or none would ever end. */
+    private final boolean answersWouldFillDisk =
+        !replica.log().diskNearlyFull()
+            && replica.log().spareDiskBytes()
+                < ANSWER_BYTES * Math.min(terms.open(), terms.names());
+
     /** Judging is mostly waiting for memory, so the misses' reads are made together first. */
     void takeMisses() {
       List<Miss> misses = new ArrayList<>();
@@ -266,6 +275,9 @@ public final class BatchingIssuer implements TicketIssuer {
           && unfolded.isShown(terms.era(), fingerprint)) {
         leave(miss);
         miss.result().complete(derived(miss, fingerprint));
+      } else if (ticket == null && answersWouldFillDisk) {
+        leave(miss);
+        miss.result().completeExceptionally(LogIssuer.diskFull());
       } else if (!open || (ticket != null && !(pending && hasDerivedId(ticket, fingerprint)))) {
         log.add(miss, false);
       } else if (!terms.allow(

@@ -67,7 +67,7 @@ final class LogIssuer {
         Refusal.Reason.UNAVAILABLE, "no tickets: the gateway's disk has stopped it; try again");
   }
 
-  private static Refusal diskFull() {
+  static Refusal diskFull() {
     return new Refusal(Refusal.Reason.DISK_FULL, "no tickets: the gateway's disk is nearly full");
   }
 

@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Folders;
 import interisland.base.store.MemoryDisk;
 import interisland.cluster.folder.DataFolder;
@@ -386,12 +387,12 @@ final class Faults {
       switch (kind) {
         case RELAY_CRASH -> relay.kill();
         case RELAY_WIPE -> relay.wipe(world.federation());
-        default -> relay.diskNearlyFull = true;
+        default -> relay.room = DiskRoom.NONE;
       }
       undo(
           relay + " is well",
           () -> {
-            relay.diskNearlyFull = false;
+            relay.room = DiskRoom.AMPLE;
             relay.start();
           });
     }

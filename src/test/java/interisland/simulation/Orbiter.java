@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Loop;
 import interisland.dtn.directory.RelayDirectory;
@@ -21,7 +22,7 @@ public final class Orbiter {
 
   final String name;
   long clockErrorMs;
-  boolean diskNearlyFull;
+  DiskRoom room = DiskRoom.AMPLE;
   private final World world;
   private Federation federation;
   private MemoryStore store = new MemoryStore();
@@ -64,11 +65,7 @@ public final class Orbiter {
               around);
       running =
           new Running(
-              life,
-              loop,
-              Relay.informed(directory, store, () -> diskNearlyFull, around),
-              alarms,
-              directory);
+              life, loop, Relay.informed(directory, store, () -> room, around), alarms, directory);
     }
   }
 

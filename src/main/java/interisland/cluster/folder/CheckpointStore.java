@@ -3,6 +3,7 @@ package interisland.cluster.folder;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Folders;
 import interisland.cluster.log.Environment;
 import java.io.UncheckedIOException;
@@ -28,8 +29,6 @@ public final class CheckpointStore {
   private record Waiter(long position, CompletableFuture<PinnedCheckpoint> future) {}
 
   /** Clients are refused below this, plus room for two checkpoints and any second copy of one. */
-  private static final long RESERVE_BYTES = 256 << 20;
-
   private static final int SLOW_PEER_FACTOR = 8;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
@@ -67,7 +66,7 @@ public final class CheckpointStore {
 
   /** The free space below which the disk is nearly full. */
   public long reserveBytes() {
-    return RESERVE_BYTES + 2 * bytesToWrite() + (areCopied() ? bytes() : 0);
+    return DiskRoom.LEAST_AMPLE_BYTES + 2 * bytesToWrite() + (areCopied() ? bytes() : 0);
   }
 
   public long bytes() {

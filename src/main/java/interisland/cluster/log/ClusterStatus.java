@@ -2,6 +2,7 @@ package interisland.cluster.log;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param committed the last position known to be committed
  * @param checkpoint the position of the newest durable checkpoint
  * @param peerAlarms the alarms of each peer that is heard, by its name
+ * @param neededRoom the least room on a disk that every write needs: this node's, its leader's, or
+ *     one without which there is no majority
+ * @param spareBytes how much more this node's disk takes before it is nearly full
  */
 public record ClusterStatus(
     String cluster,
@@ -28,7 +32,9 @@ public record ClusterStatus(
     boolean diskNearlyFull,
     List<Member> voters,
     List<Peer> peers,
-    @JsonIgnore Map<String, List<Alarm>> peerAlarms) {
+    @JsonIgnore Map<String, List<Alarm>> peerAlarms,
+    @JsonIgnore DiskRoom neededRoom,
+    @JsonIgnore long spareBytes) {
   /** The identity of the founding, or 0 if it is not yet known. */
   public long identity() {
     return cluster.isEmpty() ? 0 : Long.parseUnsignedLong(cluster, 16);

@@ -1,5 +1,6 @@
 package interisland.cluster.log;
 
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Keyspace;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -81,5 +82,17 @@ public interface ReplicatedLog {
   }
 
   /** Whether this node or the leader is too short of disk to take on more from clients. */
-  boolean diskNearlyFull();
+  default boolean diskNearlyFull() {
+    return diskRoom() != DiskRoom.AMPLE;
+  }
+
+  /** The least room on a disk that every write needs. */
+  default DiskRoom diskRoom() {
+    return DiskRoom.AMPLE;
+  }
+
+  /** How much more this node's disk takes before it is nearly full. */
+  default long spareDiskBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -3,6 +3,7 @@ package interisland.cluster.member;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.cluster.apply.Applier;
@@ -269,9 +270,15 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
-  public boolean diskNearlyFull() {
+  public DiskRoom diskRoom() {
     Participant part = participant;
-    return part != null && part.diskNearlyFull();
+    return part == null ? DiskRoom.AMPLE : part.status().neededRoom();
+  }
+
+  @Override
+  public long spareDiskBytes() {
+    Participant part = participant;
+    return part == null ? Long.MAX_VALUE : part.status().spareBytes();
   }
 
   @Override

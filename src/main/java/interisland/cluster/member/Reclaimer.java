@@ -1,10 +1,11 @@
 package interisland.cluster.member;
 
+import interisland.base.store.DiskRoom;
+import interisland.base.store.Reclaiming;
 import interisland.base.store.Store;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.log.Environment;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,15 +17,9 @@ import org.slf4j.LoggerFactory;
  * checkpoint has cut. The raft loop owns it.
  */
 final class Reclaimer {
-  private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Passes take at most a tenth of the time. */
-  private static final int REST_PER_PASS = 9;
-
   /** A compaction writes before it frees, and is given up rather than leave less than this. */
-  private static final long SPARE_BYTES = 32 << 20;
+  private static final long SPARE_BYTES = DiskRoom.LEAST_BYTES;
 
-  private static final long WATCH_MS = 20;
   private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
 
   private final Environment environment;
@@ -65,8 +60,7 @@ final class Reclaimer {
             .whenCompleteAsync(
                 (_, failure) -> {
                   LOG.debug("reclaimed space", failure);
-                  long now = environment.raft().nanos();
-                  dueNanos = now + Math.max(LEAST_REST_NANOS, (now - start) * REST_PER_PASS);
+                  dueNanos = Reclaiming.nextNanos(start, environment.raft().nanos());
                   busy = false;
                 },
                 environment.raft());
@@ -87,17 +81,11 @@ final class Reclaimer {
   }
 
   private CompletableFuture<Boolean> compact(Store store, long floor) {
-    var done = CompletableFuture.supplyAsync(store::reclaim, environment.background());
-    watch(store, floor, done);
-    return done;
-  }
-
-  private void watch(Store store, long floor, CompletableFuture<?> done) {
-    if (!done.isDone()) {
-      if (environment.disk().freeBytes() < floor) {
-        store.cancelReclaiming();
-      }
-      environment.raft().schedule(WATCH_MS, () -> watch(store, floor, done));
-    }
+    return Reclaiming.start(
+        store,
+        environment.disk(),
+        floor,
+        environment.background(),
+        task -> environment.raft().schedule(Reclaiming.WATCH_MS, task));
   }
 }

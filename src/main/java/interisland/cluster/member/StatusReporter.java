@@ -1,6 +1,7 @@
 package interisland.cluster.member;
 
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import interisland.cluster.folder.CheckpointStore;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
@@ -10,10 +11,12 @@ import interisland.cluster.log.NodeAlarm;
 import interisland.cluster.message.PeerMessage;
 import interisland.cluster.message.Peers;
 import interisland.cluster.raft.RaftDriver;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells peers, the operator and the other loops how this node stands. The raft loop owns it. */
@@ -29,14 +32,26 @@ final class StatusReporter {
   private final Peers peers;
   private final CheckpointStore checkpoints;
   private long freeBytes;
-  private boolean ownDiskNearlyFull;
+  private DiskRoom ownRoom = DiskRoom.AMPLE;
   private boolean wantsRoom;
   private boolean unlisted;
-  private volatile boolean diskNearlyFull;
   private volatile long reportedNanos;
   private volatile ClusterStatus status =
       new ClusterStatus(
-          "", 0, Condition.STOPPED, 0, null, 0, 0, 0, false, List.of(), List.of(), Map.of());
+          "",
+          0,
+          Condition.STOPPED,
+          0,
+          null,
+          0,
+          0,
+          0,
+          false,
+          List.of(),
+          List.of(),
+          Map.of(),
+          DiskRoom.AMPLE,
+          Long.MAX_VALUE);
 
   StatusReporter(Member self, Environment environment, Peers peers, CheckpointStore checkpoints) {
     this.self = self;
@@ -56,12 +71,9 @@ final class StatusReporter {
     return environment.raft().nanos() - reportedNanos > OLD_NANOS;
   }
 
-  /**
-   * Whether a disk that every write needs is nearly full: this node's, its leader's, or one without
-   * which there is no majority. Any thread may call.
-   */
+  /** Whether a disk that every write needs is nearly full. Any thread may call. */
   boolean diskNearlyFull() {
-    return diskNearlyFull;
+    return status.neededRoom() != DiskRoom.AMPLE;
   }
 
   /** Whether the newest voters that the last report knew of were without this node. */
@@ -70,19 +82,26 @@ final class StatusReporter {
   }
 
   boolean ownDiskNearlyFull() {
-    return ownDiskNearlyFull;
+    return ownRoom != DiskRoom.AMPLE;
   }
 
   /** Whether the member is running, on a disk that is not nearly full. */
   boolean hasRoom(Member member) {
+    return runsWith(member, DiskRoom.AMPLE);
+  }
+
+  private boolean runsWith(Member member, DiskRoom least) {
     PeerMessage.Hello hello = peers.current(member);
-    return member.equals(self)
-        ? !ownDiskNearlyFull
-        : hello != null && hello.condition() == Condition.RUNNING && !hello.diskNearlyFull();
+    return roomOf(member).isAtLeast(least)
+        && (member.equals(self) || (hello != null && hello.condition() == Condition.RUNNING));
   }
 
   boolean majorityHasRoom(List<Member> voters) {
-    return voters.stream().filter(this::hasRoom).count() > voters.size() / 2;
+    return majorityRunsWith(voters, DiskRoom.AMPLE);
+  }
+
+  private boolean majorityRunsWith(List<Member> voters, DiskRoom least) {
+    return voters.stream().filter(each -> runsWith(each, least)).count() > voters.size() / 2;
   }
 
   /**
@@ -101,9 +120,24 @@ final class StatusReporter {
         > voters.size() / 2;
   }
 
-  private boolean isNearlyFull(@Nullable Member peer) {
-    PeerMessage.Hello hello = peer == null ? null : peers.current(peer);
-    return hello != null && hello.diskNearlyFull();
+  private DiskRoom roomOf(@Nullable Member member) {
+    if (self.equals(member)) {
+      return ownRoom;
+    }
+    PeerMessage.Hello hello = member == null ? null : peers.current(member);
+    return hello == null ? DiskRoom.AMPLE : hello.room();
+  }
+
+  /** The most room that a majority runs with. If none runs, it is the least that any voter has. */
+  private DiskRoom roomOfMajority(List<Member> voters) {
+    return Stream.of(DiskRoom.values())
+        .filter(least -> majorityRunsWith(voters, least))
+        .findFirst()
+        .orElseGet(() -> least(voters.stream().map(this::roomOf)));
+  }
+
+  private static DiskRoom least(Stream<DiskRoom> rooms) {
+    return rooms.max(Comparator.naturalOrder()).orElse(DiskRoom.AMPLE);
   }
 
   /** Whether the disk has been nearly full, and has yet to get well clear of that. */
@@ -118,9 +152,10 @@ final class StatusReporter {
   void measureDisk() {
     freeBytes = environment.disk().freeBytes();
     long reserve = checkpoints.reserveBytes();
-    ownDiskNearlyFull = freeBytes < reserve;
+    ownRoom = DiskRoom.of(freeBytes, reserve);
     wantsRoom = freeBytes < (wantsRoom ? 2 * reserve : reserve);
-    NodeAlarm.DISK_NEARLY_FULL.set(ownDiskNearlyFull, environment.alarms(), self, freeBytes >> 20);
+    NodeAlarm.DISK_NEARLY_FULL.set(
+        ownDiskNearlyFull(), environment.alarms(), self, freeBytes >> 20);
   }
 
   /** The newest voters that this node, which may be out of the log, or a peer knows of. */
@@ -149,20 +184,8 @@ final class StatusReporter {
         voters,
         yours ->
             new PeerMessage.Hello(
-                condition,
-                leading,
-                ownDiskNearlyFull,
-                committed,
-                ownVoters,
-                yours,
-                alarms,
-                leaving,
-                returning,
-                doubt));
-    diskNearlyFull =
-        ownDiskNearlyFull
-            || isNearlyFull(leader)
-            || (voters.stream().anyMatch(this::isNearlyFull) && !majorityHasRoom(voters));
+                condition, leading, ownRoom, committed, ownVoters, yours, alarms, leaving,
+                returning, doubt));
     unlisted = !voters.isEmpty() && !voters.contains(self);
     NodeAlarm.NOT_A_MEMBER.set(unlisted, environment.alarms(), self, self.address());
     List<ClusterStatus.Peer> others = peers.status(voters);
@@ -184,9 +207,11 @@ final class StatusReporter {
             committed,
             applied,
             checkpoints.position(),
-            ownDiskNearlyFull,
+            ownDiskNearlyFull(),
             voters,
             others,
-            peerAlarms);
+            peerAlarms,
+            least(Stream.of(ownRoom, roomOf(leader), roomOfMajority(voters))),
+            freeBytes - checkpoints.reserveBytes());
   }
 }

@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Floor;
@@ -38,6 +39,10 @@ public record PeerEnvelope(
     PeerMessage message) {
   /** The first byte. Versions up to 0.4 send 1. */
   public static final int VERSION = 2;
+
+  /** Version 0.7 sends the first two, and takes all but the first for nearly full. */
+  private static final List<DiskRoom> ROOMS =
+      List.of(DiskRoom.AMPLE, DiskRoom.SHORT, DiskRoom.TIGHT, DiskRoom.NONE);
 
   private static final List<Condition> CONDITIONS =
       List.of(Condition.STOPPED, Condition.RECOVERING, Condition.RUNNING);
@@ -185,7 +190,7 @@ public record PeerEnvelope(
   private static ByteWriter write(ByteWriter out, PeerMessage.Hello hello) {
     out.u8(CONDITIONS.indexOf(hello.condition()))
         .u8(bit(hello.leading()))
-        .u8(bit(hello.diskNearlyFull()))
+        .u8(ROOMS.indexOf(hello.room()))
         .varint(hello.committed());
     hello.yours().write(Members.writeAll(out, hello.voters()));
     write(out, hello.alarms()).u8(bit(hello.leaving())).u8(bit(hello.returning()));
@@ -197,7 +202,7 @@ public record PeerEnvelope(
     return new PeerMessage.Hello(
         CONDITIONS.get(in.count(CONDITIONS.size() - 1)),
         in.u8() != 0,
-        in.u8() != 0,
+        ROOMS.get(in.count(ROOMS.size() - 1)),
         in.varint(),
         Members.readAll(in),
         Incarnation.read(in),

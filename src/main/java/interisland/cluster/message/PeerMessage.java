@@ -2,6 +2,7 @@ package interisland.cluster.message;
 
 import interisland.base.codec.Compression;
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Floor;
@@ -38,7 +39,7 @@ public sealed interface PeerMessage {
   record Hello(
       Condition condition,
       boolean leading,
-      boolean diskNearlyFull,
+      DiskRoom room,
       long committed,
       List<Member> voters,
       Incarnation yours,
@@ -46,7 +47,11 @@ public sealed interface PeerMessage {
       boolean leaving,
       boolean returning,
       @Nullable Doubt doubt)
-      implements PeerMessage {}
+      implements PeerMessage {
+    public boolean diskNearlyFull() {
+      return room != DiskRoom.AMPLE;
+    }
+  }
 
   /** The parts in which a node has seen members differ, and a slice that shows it. */
   record Doubt(Set<String> parts, Operation.Compare slice) {}

@@ -7,6 +7,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.heap.HeapBudget;
+import interisland.base.store.DiskRoom;
 import interisland.base.time.Loop;
 import interisland.base.time.MissionClock;
 import interisland.dtn.link.coding.CodingMemory;
@@ -19,6 +20,7 @@ import interisland.dtn.link.custody.Progress;
 import interisland.dtn.link.custody.ProgressDraft;
 import interisland.dtn.link.custody.Transit;
 import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Flow;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.MulticastPacket;
 import interisland.dtn.link.frame.Packet;
@@ -68,10 +70,13 @@ public final class Link {
     /** Returns false to turn the packet away; otherwise calls {@link #settled} later. */
     boolean arrived(Arrival arrival);
 
-    /**
-     * Whether packets cannot be made durable for now. Neighbours are then given no sign of life.
-     */
-    boolean isFull();
+    /** It decides which packets are offered: see {@link Admission}. */
+    DiskRoom room();
+
+    /** Whether no packet can be made durable. Neighbours are then given no sign of life. */
+    default boolean isFull() {
+      return room() == DiskRoom.NONE;
+    }
 
     /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
     void progressed(Progress progress);
@@ -491,7 +496,8 @@ public final class Link {
         _ ->
             new Neighbour(
                 name,
-                new HopReceiver(name, this::arrived, keeper::isFull, memory),
+                new HopReceiver(
+                    name, this::arrived, keeper::isFull, flow -> admission().takes(flow), memory),
                 newSender(name),
                 topology,
                 node.clock(),
@@ -503,15 +509,42 @@ public final class Link {
   }
 
   private boolean arrived(Arrival arrival) {
+    MulticastPacket packet;
     try {
-      if (MulticastPacket.of(Packet.read(arrival.packet())).label().source() == 0) {
+      packet = MulticastPacket.of(Packet.read(arrival.packet()));
+      if (packet.label().source() == 0) {
         throw new MalformedException("a packet has no source");
       }
     } catch (MalformedException _) {
       envelopes.complain(arrival.neighbour(), "it sends malformed packets", node.clock().now());
       return false;
     }
-    return keeper.arrived(arrival);
+    return keeper.room() == DiskRoom.AMPLE
+        ? keeper.arrived(arrival)
+        : !keeper.isFull() && keepWhatFits(arrival, packet);
+  }
+
+  /**
+   * A multicast packet is not refused, or an absent island would hold up the others. The addressees
+   * for whom there is no room are left out, and its source sends to them again one by one.
+   */
+  private boolean keepWhatFits(Arrival arrival, MulticastPacket packet) {
+    long now = node.clock().now();
+    List<MulticastPacket.Addressee> takers = admission().takers(packet, arrival.neighbour(), now);
+    if (takers.size() == packet.addressees().size()) {
+      return keeper.arrived(arrival);
+    } else if (packet.addressees().size() == 1) {
+      Flow flow = new Flow(packet.addressees().getFirst().number(), packet.label().priority());
+      neighbour(arrival.neighbour()).receiver.refused(flow, now);
+      return false;
+    }
+    byte[] part = packet.only(takers).toPacket().toBytes();
+    return keeper.arrived(
+        new Arrival(arrival.neighbour(), arrival.session(), arrival.sequence(), part));
+  }
+
+  private Admission admission() {
+    return new Admission(keeper.room(), topology, custody);
   }
 
   /** Ticks are at least a millisecond apart, and only the earliest one asked for takes place. */

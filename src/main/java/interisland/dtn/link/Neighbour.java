@@ -2,6 +2,7 @@ package interisland.dtn.link;
 
 import interisland.base.time.MissionClock;
 import interisland.dtn.link.coding.CodingMemory;
+import interisland.dtn.link.frame.Flow;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Sizes;
@@ -19,6 +20,7 @@ import interisland.federation.trust.Keyring;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +102,8 @@ final class Neighbour {
                   now,
                   Math.max(timing.roundTrip(), Timing.SHORT_HOP_MS) / REPORTS_A_ROUND_TRIP);
       case Frame.Report report -> sender.report(report, timing, now);
-      case Frame.Probe(boolean answer) when answer -> sender.answered(timing, now);
+      case Frame.Probe(boolean answer) when answer -> sender.answered(Set.of(), timing, now);
+      case Frame.NoRoom(List<Flow> flows) -> sender.answered(Set.copyOf(flows), timing, now);
       case Frame.Acceptance(int run) -> sender.accepted(run, timing, now);
       case Frame.Ration _, Frame.Echo _ -> {} // these concern the link's routes
       case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();

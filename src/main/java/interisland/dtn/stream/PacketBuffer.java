@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
+import interisland.base.store.DiskRoom;
 import interisland.base.time.Loop;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.cluster.state.StateContext;
@@ -130,8 +131,8 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   @Override
-  public boolean isFull() {
-    return replica.log().diskNearlyFull();
+  public DiskRoom room() {
+    return replica.log().diskRoom();
   }
 
   @Override

@@ -43,11 +43,6 @@ public final class Offline implements ReplicatedLog, Loop {
   }
 
   @Override
-  public boolean diskNearlyFull() {
-    return false;
-  }
-
-  @Override
   public long nanos() {
     return 0;
   }

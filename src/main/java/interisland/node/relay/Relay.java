@@ -3,6 +3,7 @@ package interisland.node.relay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import interisland.base.health.Refusal;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dtn.directory.RelayDirectory;
@@ -21,8 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Holds other parties' packets on disk and forwards them. Its loop owns it. */
 public final class Relay implements Link.Keeper, Notices {
@@ -36,7 +37,7 @@ public final class Relay implements Link.Keeper, Notices {
 
   private final Store store;
   private final Link.Surroundings node;
-  private final BooleanSupplier diskNearlyFull;
+  private final Supplier<DiskRoom> room;
   private final Custody custody;
   private final Transit transit;
   private final Link link;
@@ -45,8 +46,7 @@ public final class Relay implements Link.Keeper, Notices {
   private boolean noticesUnsynced;
   private Topology topology;
 
-  public Relay(
-      Topology topology, Store store, BooleanSupplier diskNearlyFull, Link.Surroundings node) {
+  public Relay(Topology topology, Store store, Supplier<DiskRoom> room, Link.Surroundings node) {
     byte[] format = store.get(FORMAT_KEY);
     if (format != null && !Arrays.equals(format, FORMAT)) {
       throw new Refusal(Refusal.Reason.CONFLICT, "the relay's store is in an unknown format");
@@ -55,7 +55,7 @@ public final class Relay implements Link.Keeper, Notices {
     this.topology = topology;
     this.store = store;
     this.node = node;
-    this.diskNearlyFull = diskNearlyFull;
+    this.room = room;
     custody = new Custody(store, Custody.MAX_PACKETS);
     custody.reload();
     link = new Link(topology, custody, this, node);
@@ -70,11 +70,8 @@ public final class Relay implements Link.Keeper, Notices {
    * A relay that learns of new parties, keys and plans from its neighbours. Call it on the loop.
    */
   public static Relay informed(
-      RelayDirectory directory,
-      Store store,
-      BooleanSupplier diskNearlyFull,
-      Link.Surroundings node) {
-    Relay relay = new Relay(directory.topology(), store, diskNearlyFull, node);
+      RelayDirectory directory, Store store, Supplier<DiskRoom> room, Link.Surroundings node) {
+    Relay relay = new Relay(directory.topology(), store, room, node);
     directory.start(relay, relay::use);
     node.loop().repeat(TEND_MS, directory::tend);
     return relay;
@@ -105,11 +102,10 @@ public final class Relay implements Link.Keeper, Notices {
     Packet packet = Packet.read(arrival.packet());
     if (packet.isNotice() && packet.destination() == topology.number(topology.self())) {
       noticeReader.accept(packet);
-    } else if (isFull()
-        || !transit.take(
-            MulticastPacket.of(packet),
-            arrival.neighbour(),
-            custody.sorter(topology, node.clock().now()))) {
+    } else if (!transit.take(
+        MulticastPacket.of(packet),
+        arrival.neighbour(),
+        custody.sorter(topology, node.clock().now()))) {
       return false;
     }
     if (unsynced.isEmpty()) {
@@ -120,14 +116,13 @@ public final class Relay implements Link.Keeper, Notices {
   }
 
   @Override
-  public boolean isFull() {
-    return diskNearlyFull.getAsBoolean();
+  public DiskRoom room() {
+    return room.get();
   }
 
   @Override
   public void progressed(Progress progress) {
-    transit.record(
-        progress, topology, node.clock().now(), progress.astray().isEmpty() || !isFull());
+    transit.record(progress, topology, node.clock().now(), room().isAtLeast(DiskRoom.SHORT));
     custody.flush();
     if (!progress.spent().isEmpty()) {
       sync(); // a cap must hold through a loss of power

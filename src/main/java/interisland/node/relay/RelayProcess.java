@@ -1,9 +1,7 @@
 package interisland.node.relay;
 
-import interisland.base.health.AlarmKind;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
-import interisland.base.store.Disk;
 import interisland.base.store.RocksDisk;
 import interisland.base.store.Store;
 import interisland.base.time.Loop;
@@ -26,17 +24,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A relay with its socket, its disk and its status pages. */
 public final class RelayProcess {
   private static final Logger LOG = LoggerFactory.getLogger(RelayProcess.class);
-  private static final long MIN_FREE_BYTES = 256 << 20;
 
   private final NodeConfig config;
   private final Alarms alarms = new Alarms();
-  private volatile boolean diskNearlyFull;
 
   private RelayProcess(NodeConfig config) {
     this.config = config;
@@ -75,7 +72,14 @@ public final class RelayProcess {
             node);
     Relay relay =
         CompletableFuture.supplyAsync(
-                () -> Relay.informed(directory, store, () -> diskNearlyFull, node), loop)
+                () -> {
+                  Executor background =
+                      task -> Thread.ofPlatform().name("reclaim").daemon().start(task);
+                  var measured =
+                      new RelayDisk(config.node(), disk, store, loop, background, alarms);
+                  return Relay.informed(directory, store, measured::room, node);
+                },
+                loop)
             .join();
     wire.start(loop, relay.link()::receive);
     tcp.secureWith(config.tcp().tls());
@@ -107,22 +111,11 @@ public final class RelayProcess {
                       directory.take(next.federation(), next.partyKeys());
                     }));
     while (!failure.isDone()) {
-      checkDisk(disk);
       watch.poll();
       loop.execute(report::judge);
       Thread.sleep(ConfigWatch.PAUSE);
     }
     throw new IOException("the relay stopped: " + failure.join(), failure.join());
-  }
-
-  private void checkDisk(Disk disk) {
-    diskNearlyFull = disk.freeBytes() < MIN_FREE_BYTES;
-    if (diskNearlyFull) {
-      alarms.raise(
-          AlarmKind.DISK_FULL, config.node(), "no more packets are taken until there is room");
-    } else {
-      alarms.clear(AlarmKind.DISK_FULL, config.node());
-    }
   }
 
   /** Waits for a task on the loop, and throws its refusal if it gives one. */

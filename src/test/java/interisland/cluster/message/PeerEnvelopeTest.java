@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import interisland.cluster.folder.Manifest;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Floor;
@@ -60,7 +61,7 @@ class PeerEnvelopeTest {
           new PeerMessage.Hello(
               Condition.RUNNING,
               true,
-              false,
+              DiskRoom.TIGHT,
               7,
               List.of(MEMBER),
               INCARNATION,

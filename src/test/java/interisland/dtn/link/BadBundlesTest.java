@@ -3,6 +3,7 @@ package interisland.dtn.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
 import interisland.dtn.bundle.Bundle;
@@ -175,8 +176,8 @@ class BadBundlesTest implements Link.Keeper, ConvergenceLayer {
   }
 
   @Override
-  public boolean isFull() {
-    return false;
+  public DiskRoom room() {
+    return DiskRoom.AMPLE;
   }
 
   @Override

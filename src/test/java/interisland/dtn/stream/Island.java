@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.Keyspace;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
@@ -60,7 +61,7 @@ final class Island {
   final List<Gateway> gateways = new ArrayList<>();
   long commands;
   int leadsPassed;
-  boolean diskNearlyFull;
+  DiskRoom room = DiskRoom.AMPLE;
   private final Space space;
   private final Scheduler.Host raft;
   private final Map<Stream, List<Integer>> wanted = new LinkedHashMap<>();
@@ -378,8 +379,8 @@ final class Island {
     }
 
     @Override
-    public boolean diskNearlyFull() {
-      return diskNearlyFull;
+    public DiskRoom diskRoom() {
+      return room;
     }
   }
 }

@@ -1,6 +1,7 @@
 package interisland.dtn.stream;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Scheduler;
 import interisland.dtn.link.Link;
@@ -15,7 +16,7 @@ final class Orbiter {
   private MemoryStore store = new MemoryStore();
   private Scheduler.Host host;
   Relay relay;
-  boolean diskNearlyFull;
+  DiskRoom room = DiskRoom.AMPLE;
 
   Orbiter(Space space, String name) {
     this.space = space;
@@ -43,7 +44,7 @@ final class Orbiter {
   private Relay newRelay() {
     var node =
         new Link.Surroundings(host, space.clock, space.random.split(), alarms, space.wire(name));
-    return new Relay(topology(), store, () -> diskNearlyFull, node);
+    return new Relay(topology(), store, () -> room, node);
   }
 
   private Topology topology() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.dtn.link.custody.Custody;
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
@@ -358,11 +359,11 @@ class TransportTest {
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
     Orbiter relay = new Orbiter(space, "r");
-    relay.diskNearlyFull = true;
+    relay.room = DiskRoom.NONE;
     a.write("b", Channel.DELTA, 3, 100);
     space.run(MINUTE);
     assertThat(a.status().heldPackets()).isEqualTo(3);
-    relay.diskNearlyFull = false;
+    relay.room = DiskRoom.AMPLE;
     arrives(space, b, "a", 3, 10 * SECOND);
   }
 

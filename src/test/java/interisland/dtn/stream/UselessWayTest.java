@@ -7,6 +7,7 @@ import static interisland.dtn.stream.Space.MINUTE;
 import static interisland.dtn.stream.Space.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.store.DiskRoom;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.federation.Party;
 import interisland.node.config.Scenario.Noise;
@@ -41,10 +42,10 @@ class UselessWayTest {
     Consumer<Boolean> fill;
     if (kind == Party.Kind.RELAY) {
       Orbiter near = new Orbiter(space, "near");
-      fill = full -> near.diskNearlyFull = full;
+      fill = full -> near.room = full ? DiskRoom.NONE : DiskRoom.AMPLE;
     } else {
       Island near = new Island(space, "near");
-      fill = full -> near.diskNearlyFull = full;
+      fill = full -> near.room = full ? DiskRoom.NONE : DiskRoom.AMPLE;
     }
     long oneWay = lightMs + 2 * SECOND;
     arrives(a, b, 1, 10_000, oneWay);
@@ -67,7 +68,7 @@ class UselessWayTest {
     link("a", "b", 10).space.publish();
     Island a = new Island(space, "a");
     Island b = new Island(space, "b");
-    b.diskNearlyFull = true;
+    b.room = DiskRoom.NONE;
     a.write("b", Channel.CONTROL, 1, 100);
     space.run(MINUTE);
 
@@ -77,7 +78,7 @@ class UselessWayTest {
     assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL).orElseThrow())
         .isLessThan(Space.START + MINUTE);
 
-    b.diskNearlyFull = false;
+    b.room = DiskRoom.AMPLE;
     space.run(MINUTE);
     assertThat(a.transport().unacknowledgedSince("b", Channel.CONTROL)).isEmpty();
   }

@@ -3,6 +3,7 @@ package interisland.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.health.Alarms.Alarm;
+import interisland.base.store.DiskRoom;
 import interisland.cluster.log.ClusterStatus;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Member;
@@ -31,7 +32,20 @@ class ImpairmentsTest {
     Map<String, List<Alarm>> peers = Map.of("b", alarms(ofB), "c", List.of());
     ClusterStatus status =
         new ClusterStatus(
-            "", 0, Condition.RUNNING, 1, "a", 0, 0, 0, false, voters, List.of(), peers);
+            "",
+            0,
+            Condition.RUNNING,
+            1,
+            "a",
+            0,
+            0,
+            0,
+            false,
+            voters,
+            List.of(),
+            peers,
+            DiskRoom.AMPLE,
+            Long.MAX_VALUE);
 
     assertThat(Impairments.isOutdone(alarms(own), status, voters.subList(1, 1 + ready)))
         .isEqualTo(outdone);

@@ -85,6 +85,7 @@ public final class Custody {
   private final Map<CustodyQueue, Shelf> shelves = new ConcurrentHashMap<>();
   private final Set<CustodyQueue> changed = new TreeSet<>();
   private final Map<CustodyQueue, Duplicates> duplicates = new TreeMap<>();
+  private final Map<CustodyQueue, Long> packetsByFlow = new ConcurrentHashMap<>();
   private volatile Set<String> silent = Set.of();
   private ObjLongConsumer<CustodyQueue> replaced = (_, _) -> {};
   private long packets;
@@ -104,11 +105,12 @@ public final class Custody {
     changed.clear();
     duplicates.clear();
     packets = 0;
+    packetsByFlow.clear();
     byte[] names = store.get(SILENT);
     silent = names == null ? Set.of() : Set.of(Cbor.decode(names, String[].class));
     for (Shelf shelf : all(SHELVES, Shelf.class)) {
       shelves.put(shelf.lane(), shelf);
-      packets += shelf.held().size();
+      count(shelf.lane(), shelf.held().size());
     }
   }
 
@@ -168,8 +170,18 @@ public final class Custody {
     }
     shelves.put(lane, new Shelf(lane, end, shelf.held(), shelf.runs()));
     changed.add(lane);
-    packets += count;
+    count(lane, count);
     return shelf.next();
+  }
+
+  private void count(CustodyQueue lane, long more) {
+    packets += more;
+    packetsByFlow.merge(CustodyQueue.planned(lane.priority(), lane.destination()), more, Long::sum);
+  }
+
+  /** How many packets of a priority are held for there, whoever gave them. Any thread may call. */
+  public long packetsFor(String destination, int priority) {
+    return packetsByFlow.getOrDefault(CustodyQueue.planned(priority, destination), 0L);
   }
 
   /** Whether the very same packet is among the lane's latest, and still held. */
@@ -263,7 +275,7 @@ public final class Custody {
   private void release(CustodyQueue lane, Ranges.Run indexes) {
     for (Ranges.Run run : shelf(lane).held().remove(indexes.from(), indexes.to())) {
       deleteRows(shelf(lane), run);
-      packets -= run.to() - run.from();
+      count(lane, run.from() - run.to());
       changed.add(lane);
     }
     if (shelf(lane).held().isEmpty()) {

@@ -71,7 +71,8 @@ public final class Transit {
   /**
    * Applies a sender's progress, and finds new ways for the multicast packets that it gave up.
    *
-   * @param mayGrow false if the disk is nearly full: the multicast packets then stay as they are
+   * @param mayGrow false if the disk has no room for that: the multicast packets then stay as they
+   *     are
    */
   public void record(Progress progress, Topology topology, long time, boolean mayGrow) {
     custody.apply(progress);

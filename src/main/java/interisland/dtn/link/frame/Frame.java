@@ -121,6 +121,12 @@ public sealed interface Frame {
    */
   record Acceptance(int run) implements Frame {}
 
+  /**
+   * A probe's answer from a party whose disk has no room for these flows. It holds until the next
+   * answer. A party at 0.7 takes it for a plain one.
+   */
+  record NoRoom(List<Flow> flows) implements Frame {}
+
   /** For so long, a cap on the way on to that node has only its share for misses left. */
   record Ration(long destination, long forMs) implements Frame {}
 
@@ -212,6 +218,10 @@ public sealed interface Frame {
       case Summons(long via, long until, int unlessRun) ->
           out.u8(HEAD | 3).u8(1).varint(via).u64(until).u32(unlessRun);
       case Acceptance(int run) -> out.u8(HEAD | 4).u8(1).u32(run);
+      case NoRoom(List<Flow> flows) -> {
+        out.u8(HEAD | 4).u8(2).varint(flows.size());
+        flows.forEach(flow -> out.varint(flow.destination()).u8(flow.priority()));
+      }
       case Ration(long destination, long forMs) ->
           out.u8(HEAD | 15).u8(2).u64(destination).varint(forMs);
       case Echo(String via, long sentAt, boolean answer) ->
@@ -283,7 +293,7 @@ public sealed interface Frame {
               unsaved(in),
               rest(in));
       case 3 -> hasMore(in) ? new Summons(in.varint(), in.u64(), in.u32()) : new Probe(false);
-      case 4 -> hasMore(in) ? new Acceptance(in.u32()) : new Probe(true);
+      case 4 -> answer(in);
       case 5 -> new News(outages(new ByteReader(rest(in))));
       case 6 -> new Query();
       case 7 -> spare(in);
@@ -315,6 +325,22 @@ public sealed interface Frame {
       }
       default -> null;
     };
+  }
+
+  private static Frame answer(ByteReader in) {
+    return switch (in.remaining() > 0 ? in.u8() : 0) {
+      case 1 -> new Acceptance(in.u32());
+      case 2 -> new NoRoom(flows(in));
+      default -> new Probe(true);
+    };
+  }
+
+  private static List<Flow> flows(ByteReader in) {
+    List<Flow> flows = new ArrayList<>();
+    for (int left = in.count(Packet.MAX_BYTES); left > 0; left--) {
+      flows.add(new Flow(in.varint(), in.u8()));
+    }
+    return flows;
   }
 
   private static boolean hasMore(ByteReader in) {

@@ -92,6 +92,11 @@ public record MulticastPacket(Packet label, List<Addressee> addressees, byte[] s
     return packets;
   }
 
+  /** As one packet, which is small enough if these are some of the addressees of one. */
+  public Packet toPacket() {
+    return toPacket(addressees);
+  }
+
   private Packet toPacket(List<Addressee> some) {
     if (some.size() == 1 && sharedPayload.length == 0) {
       return streamFrame(some.getFirst());

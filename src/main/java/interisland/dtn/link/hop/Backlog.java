@@ -6,6 +6,7 @@ import interisland.base.time.MissionClock;
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
 import interisland.dtn.link.custody.Progress;
+import interisland.dtn.link.frame.Flow;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Ranges;
 import interisland.dtn.link.frame.Sizes;
@@ -116,6 +117,7 @@ public final class Backlog {
   /** It outlasts a change of role, since every node is told. */
   private final Map<CustodyQueue, Long> hurriedBelow = new HashMap<>();
 
+  private final FullNeighbours full = new FullNeighbours();
   private final Outages outages;
   private final Rations rations;
   private Set<Leg> failed = Set.of();
@@ -158,6 +160,7 @@ public final class Backlog {
     silent.clear();
     silentInOrder = null;
     holds.clear();
+    full.clear();
     unassigned.clear();
     custodians.clear();
     assigned.clear();
@@ -350,6 +353,19 @@ public final class Backlog {
     if (!isOwnLeaf(neighbour)) {
       findObstructing();
     }
+  }
+
+  synchronized void setRefused(String neighbour, Set<Flow> flows) {
+    if (full.set(neighbour, flows)) {
+      unassigned.addAll(waiting.keySet());
+    }
+  }
+
+  /** Those of the lanes for which the neighbour has room. */
+  synchronized List<CustodyQueue> takenBy(String neighbour, List<CustodyQueue> lanes) {
+    List<CustodyQueue> taken = new ArrayList<>(lanes);
+    taken.removeIf(lane -> full.refuses(neighbour, lane, topology));
+    return taken;
   }
 
   synchronized void setHold(String neighbour, Hold hold) {
@@ -561,6 +577,8 @@ public final class Backlog {
     Window window = way.window;
     long ahead = Math.max(AHEAD_MS, clock.during(AHEAD_REAL_MS));
     if (window.startMs() > now + ahead
+        || full.refuses(
+            way.custodian, new CustodyQueue(priority, destination, topology.self()), topology)
         || (priority >= Packet.REPLY_PRIORITY && hold(way.custodian) != Hold.NONE)) {
       return 0;
     }
@@ -572,8 +590,24 @@ public final class Backlog {
     return room;
   }
 
-  /** What a cap holds back takes an open way with none, if that delivers before the cap eases. */
+  /** What a custodian has no room for goes round it, or waits for it if there is no other way. */
   private Optional<Way> way(CustodyQueue lane, long now) {
+    Optional<Way> usual = wayIgnoringRoom(lane, now);
+    if (usual.isEmpty()
+        || !full.refuses(usual.get().custodian, lane, topology)
+        || usual.get().custodian.equals(lane.destination())
+        || !mayDetour(lane.destination(), lane.previous())) {
+      return usual;
+    }
+    return choice(lane.destination(), lane.previous(), now)
+        .route
+        .flatMap(quickest -> full.round(lane, quickest, obstructing, topology, now))
+        .flatMap(this::start)
+        .or(() -> usual);
+  }
+
+  /** What a cap holds back takes an open way with none, if that delivers before the cap eases. */
+  private Optional<Way> wayIgnoringRoom(CustodyQueue lane, long now) {
     Optional<Way> usual = wayIgnoringCaps(lane, now);
     if (rations.isEmpty()
         || usual.isEmpty()

@@ -3,6 +3,7 @@ package interisland.dtn.link.hop;
 import interisland.dtn.link.coding.CodingMemory;
 import interisland.dtn.link.coding.Copies;
 import interisland.dtn.link.frame.Arrival;
+import interisland.dtn.link.frame.Flow;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Sizes;
@@ -41,6 +42,7 @@ public final class HopReceiver {
   private final String neighbour;
   private final Predicate<Arrival> intake;
   private final BooleanSupplier full;
+  private final RefusedFlows refused;
   private final CodingMemory memory;
   private final Map<Integer, InboundSession> sessions = new LinkedHashMap<>();
   private boolean probed;
@@ -54,7 +56,12 @@ public final class HopReceiver {
   private long loneInterval;
 
   public HopReceiver(
-      String neighbour, Predicate<Arrival> intake, BooleanSupplier full, CodingMemory memory) {
+      String neighbour,
+      Predicate<Arrival> intake,
+      BooleanSupplier full,
+      Predicate<Flow> taken,
+      CodingMemory memory) {
+    this.refused = new RefusedFlows(taken);
     this.neighbour = neighbour;
     this.intake = intake;
     this.full = full;
@@ -82,6 +89,13 @@ public final class HopReceiver {
 
   public void probed() {
     probed = !full.getAsBoolean();
+  }
+
+  /** A packet was turned away for lack of room. The neighbour hears so as if it had probed. */
+  public void refused(Flow flow, long now) {
+    if (refused.add(flow, now)) {
+      probed();
+    }
   }
 
   public boolean hasWork() {
@@ -127,14 +141,14 @@ public final class HopReceiver {
   }
 
   /**
-   * A party that is full reports only what it has newly kept, and answers no probe. So its
+   * A party with no room at all reports only what it has newly kept, and answers no probe. So its
    * neighbours find it silent, and take another way if they have one.
    */
   public @Nullable Frame next(Window window, Timing timing, long now) {
     Frame report = timing.isQueued() ? queuedReport(timing, now) : report(window, timing, now);
     if (report == null && probed) {
       probed = false;
-      return new Frame.Probe(true);
+      return refused.tell(now);
     }
     return report;
   }

@@ -14,6 +14,7 @@ import interisland.dtn.link.custody.Custody;
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
 import interisland.dtn.link.custody.ProgressDraft;
+import interisland.dtn.link.frame.Flow;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Ranges;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -148,6 +150,9 @@ public final class HopSender implements OutboundSession.Outcomes {
   private long confirmed;
   private boolean silent;
 
+  /** Whether the neighbour has no room for some flows. It is probed until it has. */
+  private boolean refusing;
+
   /** A probe was answered and no report has followed, so another invitation would not help. */
   private boolean answeredOnly;
 
@@ -206,7 +211,10 @@ public final class HopSender implements OutboundSession.Outcomes {
 
   /** Starts a tick. Returns whether the neighbour has just let flights pass unanswered. */
   public boolean prepare(List<CustodyQueue> waiting, Timing timing, long now) {
-    lanes = waiting;
+    if (refusing && timing.isOneWay()) {
+      setRefused(Set.of(), now); // no answer could end it any more
+    }
+    lanes = refusing ? backlog.takenBy(neighbour, waiting) : waiting;
     if (!silent) {
       soughtSince = now;
       searchedAt = answeredOnly ? now : searchedAt;
@@ -312,7 +320,8 @@ public final class HopSender implements OutboundSession.Outcomes {
     copies.passTime(window, now);
     boolean shortHop = timing.isShort();
     long pauseMs = Math.max(cappedProbePause(window, now), queue.probePauseMs(timing, now));
-    if (silent && Math.abs(now - probedAt) >= Math.max(searchPause(window, timing, now), pauseMs)) {
+    if ((silent || refusing)
+        && Math.abs(now - probedAt) >= Math.max(searchPause(window, timing, now), pauseMs)) {
       probedAt = now;
       queue.probeSent();
       return probe(timing, now);
@@ -567,7 +576,22 @@ public final class HopSender implements OutboundSession.Outcomes {
     answered(timing, now);
   }
 
-  public void answered(Timing timing, long now) {
+  /** The neighbour has answered a probe, and has room for all but these flows. */
+  public void answered(Set<Flow> refused, Timing timing, long now) {
+    setRefused(refused, now);
+    answered(timing, now);
+  }
+
+  private void setRefused(Set<Flow> refused, long now) {
+    if (refusing || !refused.isEmpty()) {
+      rate.excuseUnreported();
+      silentSince = refusing || silent ? silentSince : now;
+      refusing = !refused.isEmpty();
+      backlog.setRefused(neighbour, refused);
+    }
+  }
+
+  private void answered(Timing timing, long now) {
     if (silent) {
       rate.excuseUnreported();
     }
@@ -605,7 +629,12 @@ public final class HopSender implements OutboundSession.Outcomes {
   }
 
   public boolean hasWork() {
-    return silent || !capped.isEmpty() || !lanes.isEmpty() || unconfirmed() > 0 || copies.hasWork();
+    return silent
+        || refusing
+        || !capped.isEmpty()
+        || !lanes.isEmpty()
+        || unconfirmed() > 0
+        || copies.hasWork();
   }
 
   public long unconfirmed() {
@@ -894,7 +923,8 @@ public final class HopSender implements OutboundSession.Outcomes {
   public void settled(int largestBytes, long sentAt, boolean confirmed) {
     if (confirmed) {
       size.confirmed(largestBytes, sentAt);
-    } else if (acceptedBy == 0) { // a neighbour with no plan cannot report, whatever the size
+    } else if (acceptedBy == 0 && !refusing) {
+      // A neighbour with no plan or no room does not report, whatever the size.
       size.lost(largestBytes, sentAt);
     }
   }

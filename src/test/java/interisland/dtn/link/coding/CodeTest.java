@@ -110,6 +110,7 @@ class CodeTest {
               Frame.Invitation _,
               Frame.Summons _,
               Frame.Acceptance _,
+              Frame.NoRoom _,
               Frame.Ration _,
               Frame.Echo _,
               Frame.News _,
