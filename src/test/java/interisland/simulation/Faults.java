@@ -387,7 +387,10 @@ final class Faults {
       switch (kind) {
         case RELAY_CRASH -> relay.kill();
         case RELAY_WIPE -> relay.wipe(world.federation());
-        default -> relay.room = DiskRoom.NONE;
+        default ->
+            relay.room =
+                List.of(DiskRoom.SHORT, DiskRoom.TIGHT, DiskRoom.NONE)
+                    .get((int) (world.millis() % 3));
       }
       undo(
           relay + " is well",

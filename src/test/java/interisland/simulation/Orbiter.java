@@ -24,6 +24,8 @@ public final class Orbiter {
   long clockErrorMs;
   DiskRoom room = DiskRoom.AMPLE;
   private final World world;
+  private long freeWhenEmpty = Long.MAX_VALUE;
+  private long scale;
   private Federation federation;
   private MemoryStore store = new MemoryStore();
   private @Nullable Running running;
@@ -65,8 +67,20 @@ public final class Orbiter {
               around);
       running =
           new Running(
-              life, loop, Relay.informed(directory, store, () -> room, around), alarms, directory);
+              life, loop, Relay.informed(directory, store, this::room, around), alarms, directory);
     }
+  }
+
+  /** From now on, each byte of its store takes so many of these free ones. */
+  void fillWithPackets(long freeBytes, long scale) {
+    freeWhenEmpty = freeBytes + scale * store.bytes();
+    this.scale = scale;
+  }
+
+  DiskRoom room() {
+    return scale == 0
+        ? room
+        : DiskRoom.of(freeWhenEmpty - scale * store.bytes(), DiskRoom.LEAST_AMPLE_BYTES);
   }
 
   public void kill() {

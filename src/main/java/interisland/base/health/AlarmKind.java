@@ -69,7 +69,7 @@ public enum AlarmKind {
   DISK_FAILED(
       "A gateway's disk fails, so it takes no part in the log",
       "Make room on the disk, or replace it"),
-  DISK_FULL("A relay has no room for more packets", Shared.DISK, true),
+  DISK_FULL("A relay's disk is nearly full, so backlogs stay with their senders", Shared.DISK, true),
   DISK_NEARLY_FULL(
       "A gateway's [disk is nearly full](../design/cluster.md#a-full-disk), so it refuses"
           + " updates and new tickets",
@@ -128,8 +128,8 @@ public enum AlarmKind {
           + " arrive",
       "Check the link, and whether the plan's rate is too high for it"),
   LINK_SILENT(
-      "A neighbour has not answered when the plan says that it could, or its disk is nearly"
-          + " full",
+      "A neighbour has not answered when the plan says that it could, or is a relay with a"
+          + " full disk",
       "Check the link and the neighbour, or correct the plan"),
   LINK_VERSION(
       "A neighbour speaks [another version](../design/links.md#versions) of the links",

@@ -2,15 +2,15 @@ package interisland.base.store;
 
 /**
  * How much room a disk has left, in the steps at which it refuses more: new work first, the
- * finishing of accepted work later, and last what frees room.
+ * finishing of accepted work later, and never what frees room.
  */
 public enum DiskRoom {
   AMPLE,
   /** The disk is nearly full, and takes no new work. */
   SHORT,
-  /** It takes only what may free room, here or elsewhere. */
+  /** It takes only what may free room, and a few of others' packets at a time. */
   TIGHT,
-  /** Even freeing room would need more, since a store writes before it frees. */
+  /** It takes only what may free its own room. */
   NONE;
 
   /** Every disk is nearly full with less free than this. */

@@ -55,7 +55,7 @@ record Admission(DiskRoom room, Topology topology, Custody custody) {
 
   private static DiskRoom neededForOwn(int priority) {
     if (priority < Packet.REQUEST_PRIORITY) {
-      return DiskRoom.TIGHT;
+      return DiskRoom.NONE;
     }
     return priority == Packet.REQUEST_PRIORITY ? DiskRoom.AMPLE : DiskRoom.SHORT;
   }

@@ -73,9 +73,9 @@ public final class Link {
     /** It decides which packets are offered: see {@link Admission}. */
     DiskRoom room();
 
-    /** Whether no packet can be made durable. Neighbours are then given no sign of life. */
+    /** Whether it has no use for any packet. Neighbours are then given no sign of life. */
     default boolean isFull() {
-      return room() == DiskRoom.NONE;
+      return false;
     }
 
     /** To be {@link Transit#record recorded}. Losing it only makes packets go twice. */
@@ -521,7 +521,7 @@ public final class Link {
     }
     return keeper.room() == DiskRoom.AMPLE
         ? keeper.arrived(arrival)
-        : !keeper.isFull() && keepWhatFits(arrival, packet);
+        : keepWhatFits(arrival, packet);
   }
 
   /**
@@ -533,7 +533,7 @@ public final class Link {
     List<MulticastPacket.Addressee> takers = admission().takers(packet, arrival.neighbour(), now);
     if (takers.size() == packet.addressees().size()) {
       return keeper.arrived(arrival);
-    } else if (packet.addressees().size() == 1) {
+    } else if (packet.addressees().size() == 1 || keeper.isFull()) {
       Flow flow = new Flow(packet.addressees().getFirst().number(), packet.label().priority());
       neighbour(arrival.neighbour()).receiver.refused(flow, now);
       return false;

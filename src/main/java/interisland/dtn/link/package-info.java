@@ -76,7 +76,8 @@
 ///
 /// - Packets in custody. Limit: 3 million (4 GB), half in one queue. Past it: packets stay with
 ///   their sender.
-/// - Free disk at a relay. Limit: 256 MiB. Past it: the same.
+/// - Free disk at a relay. Limit: 256 MiB. Past it: the same, for flows of which it holds 4,096
+///   packets. Under 128 MiB that is 32 packets, and under 32 MiB none.
 /// - Packets at a gateway, not yet logged. Limit: 32,768 urgent and 32,768 bulk, each within a
 ///   sixteenth of the heap. Past it: the same.
 /// - Unacknowledged fragments. Limit: 1 million a channel. Past it: no more messages are written.

@@ -218,7 +218,7 @@ final class PacketBuffer implements Link.Keeper {
             .filter(waiting -> leads() || isNeglected(waiting))
             .map(Waiting::arrival)
             .toList();
-    if (batch.isEmpty() || isFull()) {
+    if (batch.isEmpty()) {
       line.gatherMs = POLL_MS;
       proposeIn(POLL_MS, line);
       return;

@@ -1,5 +1,6 @@
 package interisland.dtn.stream;
 
+import interisland.base.store.DiskRoom;
 import interisland.cluster.state.LeaderTask;
 import interisland.cluster.state.StateContext;
 import interisland.dtn.link.ClockSteps;
@@ -81,8 +82,15 @@ final class StreamLeader {
     return correspondents.withMessage().isEmpty() ? null : new TransportCommand.Deliver();
   }
 
-  /** An acknowledgement is written only when it can leave, so none queues behind an older one. */
+  /**
+   * An acknowledgement is written only when it can leave, so none queues behind an older one. An
+   * island with no room for changes writes none, though it still reads its subscribers' reports:
+   * that is how they know to go round a hub.
+   */
   private @Nullable TransportCommand acks() {
+    if (!replica.log().diskRoom().isAtLeast(DiskRoom.SHORT)) {
+      return null;
+    }
     long now = replica.clock().now();
     long least = replica.clock().during(ACK_REAL_MS);
     List<String> due = new ArrayList<>();

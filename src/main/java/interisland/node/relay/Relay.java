@@ -121,6 +121,11 @@ public final class Relay implements Link.Keeper, Notices {
   }
 
   @Override
+  public boolean isFull() {
+    return room() == DiskRoom.NONE;
+  }
+
+  @Override
   public void progressed(Progress progress) {
     transit.record(progress, topology, node.clock().now(), room().isAtLeast(DiskRoom.SHORT));
     custody.flush();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ public final class MemoryDisk implements Disk {
   private boolean fillsAtOpen;
   private int failingOpenings;
   private long freeBytes = 1L << 40;
+  private LongSupplier stateBytes = () -> 0;
+  private LongSupplier usedBytes = () -> 0;
   private Runnable beforeSync = () -> {};
 
   /**
@@ -122,6 +125,13 @@ public final class MemoryDisk implements Disk {
   /** At zero, every write to a store and every sync fails. */
   public void setFreeBytes(long bytes) {
     freeBytes = bytes;
+    usedBytes = () -> 0;
+  }
+
+  /** From now on, each byte by which the state grows takes so many of the free ones. */
+  public void fillWithState(long scale) {
+    long before = stateBytes.getAsLong();
+    usedBytes = () -> scale * (stateBytes.getAsLong() - before);
   }
 
   /** Has so many openings of a store fail, as on a loose cable. */
@@ -173,7 +183,12 @@ public final class MemoryDisk implements Disk {
   @Override
   public Store openCopy(@Nullable Path saved, Path working) {
     needRoom();
-    Store rows = new Handle(saved == null ? new MemoryStore() : MemoryStore.load(saved));
+    MemoryStore state = saved == null ? new MemoryStore() : MemoryStore.load(saved);
+    stateBytes =
+        () ->
+            state.bytes()
+                + Folders.list(working).stream().mapToLong(file -> read(file).length).sum();
+    Store rows = new Handle(state);
     Folders.delete(working);
     Folders.create(working);
     try {
@@ -193,7 +208,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return freeBytes;
+    return Math.max(0, freeBytes - usedBytes.getAsLong());
   }
 
   /** Runs this at each sync of a file or a store, to make it take time. */

@@ -45,6 +45,13 @@ public final class MemoryStore implements Store {
     undo.clear();
   }
 
+  /** The size of its rows. */
+  public long bytes() {
+    return entries.entrySet().stream()
+        .mapToLong(row -> row.getKey().length + row.getValue().length)
+        .sum();
+  }
+
   @Override
   public byte[] get(byte[] key) {
     return entries.get(key);

@@ -141,7 +141,7 @@ public final class HopReceiver {
   }
 
   /**
-   * A party with no room at all reports only what it has newly kept, and answers no probe. So its
+   * A relay with no room at all reports only what it has newly kept, and answers no probe. So its
    * neighbours find it silent, and take another way if they have one.
    */
   public @Nullable Frame next(Window window, Timing timing, long now) {
