@@ -7,14 +7,17 @@ import interisland.zone.file.Base;
 import interisland.zone.journal.Author;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Reads a zone's history from a call's thread, a page at a time. Every method may block. */
 public record ZoneHistory(Reader state, Ledger ledger, Name apex) {
@@ -62,16 +65,19 @@ public record ZoneHistory(Reader state, Ledger ledger, Name apex) {
     return Optional.empty();
   }
 
-  /** Visits the transactions after one sequence, up to another, as far as they are kept. */
-  void walk(long from, long to, Consumer<Step> visitor) {
-    for (long next = from; next < to; ) {
-      Optional<List<Step>> page = page(next, to);
-      if (page.isEmpty()) {
-        return;
-      }
-      page.get().forEach(visitor);
-      next += page.get().size();
-    }
+  /** The transactions after one sequence, up to another, as far as they are kept. */
+  Stream<Step> steps(long from, long to) {
+    Deque<Step> page = new ArrayDeque<>();
+    return LongStream.range(from, to)
+        .mapToObj(
+            at -> {
+              if (page.isEmpty()) {
+                page(at, to).ifPresent(page::addAll);
+              }
+              return Optional.ofNullable(page.poll());
+            })
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow);
   }
 
   private Optional<List<Step>> page(long from, long to) {

@@ -65,10 +65,10 @@ public final class LookupRoutes implements RouteGroup {
 
   @Override
   public void addTo(Router router) {
-    router.get("/v1/lookup", this::lookup, "name", "type", "confirm");
-    router.get("/v1/tickets/*", this::ticket);
-    router.get("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
-    router.get("/v1/admin/inbox", this::everyInbox, "after", "epoch", "wait_s");
+    router.getAtOnce("/v1/lookup", this::lookup, "name", "type", "confirm");
+    router.getAtOnce("/v1/tickets/*", this::ticket);
+    router.getAtOnce("/v1/inbox", this::inbox, "after", "epoch", "wait_s");
+    router.getAtOnce("/v1/admin/inbox", this::everyInbox, "after", "epoch", "wait_s");
   }
 
   private void lookup(Call call) throws IOException {
@@ -193,15 +193,14 @@ public final class LookupRoutes implements RouteGroup {
     }
     long bytes = Json.MAPPER.writeValueAsBytes(body).length;
     TicketReader.Slip held = null;
+    InboxHolds.Page waits = holds.read(requester(call), replica.loop().nanos());
     // The loop goes on past a held entry, so that all the names which the page lacks are asked for.
     for (TicketReader.Slip slip : collected.slips()) {
       ObjectNode answer = Json.MAPPER.createObjectNode().put("seq", slip.seq());
       long charged = call.held();
       try {
         Expectation missing = describe(call, answer, slip, collected.zones());
-        if (missing == null) {
-          holds.end(slip.id());
-        } else if (holds.holds(slip.id(), missing, replica.clock().now(), replica.loop().nanos())) {
+        if (missing != null && waits.holds(slip.seq(), missing, replica.clock().now())) {
           held = held == null ? slip : held;
         }
         bytes += Json.MAPPER.writeValueAsBytes(answer).length + 1;
@@ -224,6 +223,7 @@ public final class LookupRoutes implements RouteGroup {
         call.release(call.held() - charged); // for an entry that is left out
       }
     }
+    waits.finish();
     return new Page(body, answers.isEmpty() ? held : null);
   }
 
