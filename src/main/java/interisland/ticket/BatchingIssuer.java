@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchingIssuer implements TicketIssuer {
   /** What a usual answer adds to the disk, and to the room that checkpoints need. */
-  private static final long ANSWER_BYTES = 512;
+  private static final long ANSWER_BYTES = 1024;
 
   /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
   static final int MAX_QUEUED = 16_384;
@@ -223,11 +223,10 @@ public final class BatchingIssuer implements TicketIssuer {
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
 
-    /** No more fetches begin than there is room for the answers of, or none would ever end. */
+    /** Room is kept for the answer to each pending ticket, which could not come in otherwise. */
     private final boolean answersWouldFillDisk =
         !replica.log().diskNearlyFull()
-            && replica.log().spareDiskBytes()
-                < ANSWER_BYTES * Math.min(terms.open(), terms.names());
+            && replica.log().spareDiskBytes() < ANSWER_BYTES * terms.open();
 
     /** Judging is mostly waiting for memory, so the misses' reads are made together first. */
     void takeMisses() {

@@ -69,7 +69,8 @@ public enum AlarmKind {
   DISK_FAILED(
       "A gateway's disk fails, so it takes no part in the log",
       "Make room on the disk, or replace it"),
-  DISK_FULL("A relay's disk is nearly full, so backlogs stay with their senders", Shared.DISK, true),
+  DISK_FULL(
+      "A relay's disk is nearly full, so backlogs stay with their senders", Shared.DISK, true),
   DISK_NEARLY_FULL(
       "A gateway's [disk is nearly full](../design/cluster.md#a-full-disk), so it refuses"
           + " updates and new tickets",

@@ -26,9 +26,9 @@
 /// and is presumed to stay so for as long again, and at least a minute. Packets take a way round
 /// once that arrives sooner than waiting would.
 ///
-/// A party whose disk is nearly full names the flows that it refuses in its answers to probes. Those
-/// go round it or wait, and it is probed until it takes them again. A relay with no room at all
-/// answers no probe and reports only what it has kept, so it is silent.
+/// A party whose disk is nearly full names the flows that it refuses in its answers to probes.
+/// Those go round it or wait, and it is probed until it takes them again. A relay with no room at
+/// all answers no probe and reports only what it has kept, so it is silent.
 ///
 /// News of failed links spreads for up to 16 hops, so later packets take the detour at once. False
 /// news can divert packets to another planned route, but cannot stop them. A link with no way back
