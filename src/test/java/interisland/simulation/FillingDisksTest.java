@@ -32,22 +32,27 @@ import org.xbill.DNS.Type;
 class FillingDisksTest {
   private static final Name EARTH = Name.of("earth.");
   private static final long MIB = 1 << 20;
+
+  /** More than a zone keeps for IXFR, which no acknowledgement frees. */
+  private static final long HISTORY_BYTES = 22 * MIB;
+
   private static final long LIMIT_MS = 600_000;
 
   private final Random random = new Random(1);
   private World world;
+  private int keysAChange = 1000;
   private List<Rr> keys = List.of();
 
-  /** At the larger scale, one update takes all the room that is left. */
+  /** At the larger scale, the last updates take the room for finishing work too. */
   @ParameterizedTest
-  @CsvSource({"1, 100, 10", "3, 100, 10", "1, 100, 5000", "1, 9000, 10"})
+  @CsvSource({"1, 1, 10", "3, 1, 10", "1, 1, 5000", "1, 1000, 10"})
   void historyThatHasFilledItsOriginGoes(int nodes, long scale, long lightMs) {
     start(new Blueprint().relay("middle"), nodes, lightMs);
     change();
-    fill("earth", 8 * MIB, scale);
+    fill("earth", HISTORY_BYTES * scale, scale);
     changeUntil(() -> room("earth") != DiskRoom.AMPLE);
     world.run(5000);
-    assertThat(room("earth")).isEqualTo(scale > 100 ? DiskRoom.NONE : DiskRoom.SHORT);
+    assertThat(room("earth").isAtLeast(DiskRoom.SHORT)).isEqualTo(scale == 1);
     var waiting = miss("mars", "www.luna.");
 
     recovers(() -> room("earth") == DiskRoom.AMPLE);
@@ -58,7 +63,7 @@ class FillingDisksTest {
   @ValueSource(longs = {10, 5000})
   void historyThatHasFilledAHubGoes(long lightMs) {
     start(new Blueprint().island(island("middle", 1, "earth.")), 1, lightMs);
-    fill("middle", 8 * MIB, 200);
+    fill("middle", HISTORY_BYTES * 20, 20);
     changeUntil(() -> !room("middle").isAtLeast(DiskRoom.SHORT));
     IntStream.range(0, 10).forEach(_ -> change());
     miss("mars", "www.luna.");
@@ -70,6 +75,7 @@ class FillingDisksTest {
   @ValueSource(longs = {1, 10})
   void ticketsThatHaveFilledTheirIslandAreAnswered(long scale) {
     start(new Blueprint().relay("middle"), 1, 10);
+    keysAChange = 80;
     fill("mars", MIB / 4, scale);
     int given = 0;
     while (miss("mars", "junk" + given + ".luna.").state() == Future.State.SUCCESS) {
@@ -87,6 +93,7 @@ class FillingDisksTest {
   @Test
   void aBacklogThatHasFilledARelayStopsNoOtherIsland() {
     start(new Blueprint().relay("middle"), 1, 10);
+    keysAChange = 80;
     Orbiter relay = world.relays().getFirst();
     relay.fillWithPackets(DiskRoom.LEAST_AMPLE_BYTES + 8 * MIB, 500);
     changeUntil(() -> relay.room() == DiskRoom.TIGHT);
@@ -105,7 +112,7 @@ class FillingDisksTest {
         .island(island("mars", 1, "earth."))
         .island(island("luna", 1, "earth."));
     for (String name : List.of("earth", "mars", "luna")) {
-      middle.link(name, "middle", Hours.ALWAYS, 2_000_000, lightMs, Noise.NONE);
+      middle.link(name, "middle", Hours.ALWAYS, 10_000_000, lightMs, Noise.NONE);
     }
     world = new World(middle, 1).start();
     world.run(10_000 + 10 * lightMs);
@@ -153,9 +160,9 @@ class FillingDisksTest {
     }
   }
 
-  /** Replaces about 20 kB that cannot be compressed, so that only the history grows. */
+  /** Replaces records that cannot be compressed, so that only the history grows. */
   private void change() {
-    List<Rr> next = IntStream.range(0, 80).mapToObj(this::key).toList();
+    List<Rr> next = IntStream.range(0, keysAChange).mapToObj(this::key).toList();
     world.await(gateway("earth").updater().apply(List.of(new Transaction(EARTH, keys, next))));
     keys = next;
     world.run(1500);

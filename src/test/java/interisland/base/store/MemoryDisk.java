@@ -185,9 +185,7 @@ public final class MemoryDisk implements Disk {
     needRoom();
     MemoryStore state = saved == null ? new MemoryStore() : MemoryStore.load(saved);
     stateBytes =
-        () ->
-            state.bytes()
-                + Folders.list(working).stream().mapToLong(file -> read(file).length).sum();
+        () -> state.bytes() + Folders.list(working).stream().mapToLong(MemoryDisk::size).sum();
     Store rows = new Handle(state);
     Folders.delete(working);
     Folders.create(working);
@@ -267,6 +265,14 @@ public final class MemoryDisk implements Disk {
   private static Object key(Path file) {
     try {
       return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long size(Path file) {
+    try {
+      return Files.size(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
