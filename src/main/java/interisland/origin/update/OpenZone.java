@@ -2,12 +2,15 @@ package interisland.origin.update;
 
 import interisland.base.health.Refusal;
 import interisland.dns.Name;
+import interisland.dns.Rr;
 import interisland.dns.Serials;
 import interisland.origin.serial.Hold;
 import interisland.origin.serial.SerialLimit;
 import interisland.origin.zones.LastUpdates;
 import interisland.origin.zones.Provenance;
 import interisland.zone.journal.Draft;
+import java.util.List;
+import java.util.function.Supplier;
 import org.xbill.DNS.Type;
 
 /** An own zone's draft during one command, with the rules that each of its changes must keep. */
@@ -18,9 +21,16 @@ final class OpenZone {
   private final LastUpdates lastUpdates;
   private final boolean refusesUpdates;
   private final boolean hasSecondary;
+  private final Supplier<List<Rr>> committedApex;
   private Editor editor = Editor.UNKNOWN;
 
-  OpenZone(Draft draft, SerialLimit limit, LastUpdates lastUpdates, boolean hasSecondary) {
+  OpenZone(
+      Draft draft,
+      SerialLimit limit,
+      LastUpdates lastUpdates,
+      boolean hasSecondary,
+      Supplier<List<Rr>> committedApex) {
+    this.committedApex = committedApex;
     this.hasSecondary = hasSecondary;
     this.draft = draft;
     this.limit = limit;
@@ -56,6 +66,7 @@ final class OpenZone {
               .formatted(apex));
     }
     admit(change);
+    change.checkFirstSigning(committedApex);
     apply.run();
   }
 

@@ -13,6 +13,7 @@ import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.model.FeedTopology;
 import interisland.replication.feed.model.Holding;
 import interisland.replication.feed.registry.Heartbeats;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.subscribe.FeedReceiver;
@@ -253,6 +254,8 @@ final class FeedFounding {
     registry.settings.published.clear(); // a pattern may have been hidden again since the backup
     registry.settings.hidesHeard.clear();
     registry.settings.witnessesAsked.clear();
+    registry.tenures.state.papersAskedAt.clear();
+    new LastApplied(context, registry).waiveAll(_ -> true);
     for (Feed feed : registry.takeAll()) {
       if (!feed.own) {
         // Our own hosts use the zones that we held for others, and may be cut off from their

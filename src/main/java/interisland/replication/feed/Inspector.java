@@ -14,6 +14,9 @@ import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.move.MoveAlarms;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Serving;
+import interisland.replication.feed.registry.UnopenedZones;
+import interisland.replication.feed.state.Forks;
+import interisland.replication.feed.state.Gaps;
 import interisland.replication.feed.wire.Catalog;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Cursor;
@@ -41,6 +44,9 @@ final class Inspector {
 
   /** A planned round trip that takes longer than this crosses a blackout. */
   private static final long BLACKOUT_MS = 3_600_000;
+
+  private static final long SKIP_ALARM_MS = 86_400_000;
+  private static final long SKIP_ALARM_REAL_MS = 60_000;
 
   private record Key(AlarmKind kind, String subject) {}
 
@@ -253,6 +259,7 @@ final class Inspector {
                 + ". The feed resumes by itself; if this stays, check that island and the keys of "
                 + feed.origin);
       }
+      checkGaps(feed, now);
       checkStopped(feed, now);
       feed.ownList.outrunBy().forEach(island -> Serving.raiseRolledBack(context, island));
       if (!feed.own && feed.recovery.isUnderWay() && feed.listed() && holdsNames(feed, measure)) {
@@ -267,7 +274,7 @@ final class Inspector {
       }
       if (measure) {
         checkProgress(feed, registry.topology());
-        checkFollowers(feed, now);
+        checkFollowers(registry, feed, now);
         feed.subscribers.values().forEach(subscriber -> checkBacklog(feed, subscriber, now));
       }
     }
@@ -310,7 +317,35 @@ final class Inspector {
     return false;
   }
 
+  private void checkGaps(Feed feed, Map<Key, String> alarms) {
+    Gaps.Gap taken = feed.gaps.lastTaken();
+    if (taken != null
+        && context.since(taken.at()) < context.atLeast(SKIP_ALARM_MS, SKIP_ALARM_REAL_MS)) {
+      alarms.put(
+          new Key(AlarmKind.SERIALS_SKIPPED, feed.origin),
+          "a full copy took %s, and no order is known to have made that gap. An island that had the zone runs an older version, lost its papers or was removed"
+              .formatted(taken));
+    }
+    SortedMap<Long, Gaps.Gap> refused = feed.gaps.refused();
+    if (!refused.isEmpty()) {
+      Gaps.Gap first = refused.firstEntry().getValue();
+      alarms.put(
+          new Key(AlarmKind.ZONE_STOPPED, feed.origin),
+          ("the full copies of %d zone(s) are refused, as they would skip serials with no order. One would take %s."
+                  + " They are served as they are, or name by name. To skip those serials, run `interisland refill %s`")
+              .formatted(refused.size(), first, first.apex()));
+    }
+  }
+
   private static void checkStopped(Feed feed, Map<Key, String> alarms) {
+    SortedMap<Name, Forks.Stop> tails = feed.forks.stopped();
+    if (!tails.isEmpty()) {
+      alarms.put(
+          new Key(AlarmKind.ZONE_STOPPED, feed.origin),
+          ("%d zone(s), among them %s, cannot take their last transactions from that island, because %s. Their names miss."
+                  + " They go on by themselves once there is more room. To skip serials instead, run `interisland refill %2$s`")
+              .formatted(tails.size(), tails.firstKey(), tails.firstEntry().getValue().reason()));
+    }
     List<Long> stopped = feed.stopped();
     if (!stopped.isEmpty()) {
       alarms.put(
@@ -359,10 +394,13 @@ final class Inspector {
             && !feed.offer.awaitsAdoption(feed.epoch())
             && (!feed.listed()
                 || !feed.refills.isEmpty()
-                || !feed.forks.withdrawn().stream().allMatch(feed.forks::isParked)
+                || !feed.forks.withdrawn().stream()
+                    .allMatch(
+                        apex -> feed.forks.isParked(apex) || feed.forks.stopped().containsKey(apex))
                 || !feed.forks.doubted().isEmpty()
-                || !feed.forks.draining().isEmpty()
-                || origin(feed, topology).zonesBehind() > feed.stopped().size());
+                || feed.forks.draining().size() > feed.forks.stopped().size()
+                || origin(feed, topology).zonesBehind()
+                    > feed.stopped().size() + feed.gaps.refused().size());
     if (waits) {
       stalls.waiting(
           feed.origin,
@@ -422,19 +460,19 @@ final class Inspector {
   }
 
   /** A follower has no place in the zone, so no subscriber's backlog counts its history. */
-  private void checkFollowers(Feed feed, Map<Key, String> alarms) {
+  private void checkFollowers(Registry registry, Feed feed, Map<Key, String> alarms) {
     Map<String, Long> kept = new TreeMap<>();
     feed.followers.zones().stream()
         .filter(
             apex -> {
-              long first = feed.followers.first(apex);
+              long first = neededAfter(registry, feed, apex);
               return first != Cursor.NONE
                   && first < requireNonNull(context.zone(apex)).head().sequence();
             })
         .limit(MAX_ZONES_MEASURED)
         .forEach(
             apex -> {
-              long bytes = context.ledger().historyBytes(apex, feed.followers.first(apex));
+              long bytes = context.ledger().historyBytes(apex, neededAfter(registry, feed, apex));
               feed.followers.of(apex).stream()
                   .map(Unreported::answerer)
                   .distinct()
@@ -447,5 +485,10 @@ final class Inspector {
                 new Key(AlarmKind.HISTORY_HELD, island),
                 "%d MiB of history is kept for %s, which held zones before they moved here or were published again. If it is gone for good, run `interisland dismiss %2$s`"
                     .formatted(Math.ceilDiv(bytes, 1 << 20), island)));
+  }
+
+  private static long neededAfter(Registry registry, Feed feed, Name apex) {
+    UnopenedZones.Start start = registry.tenures.unopened.start(apex);
+    return start != null ? start.sequence() : feed.followers.first(apex);
   }
 }

@@ -8,17 +8,20 @@ import interisland.replication.feed.model.FeedEvent;
 import interisland.replication.feed.model.FeedEvents;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.move.LongPapers;
+import interisland.replication.feed.move.MissingPapers;
 import interisland.replication.feed.publish.HubQuestions;
 import interisland.replication.feed.publish.Partings;
 import interisland.replication.feed.publish.Retirement;
 import interisland.replication.feed.registry.Branches;
 import interisland.replication.feed.registry.EndedSessions;
+import interisland.replication.feed.registry.LastApplied;
 import interisland.replication.feed.registry.LostHides;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.registry.Replicas;
 import interisland.replication.feed.registry.SealedHides;
 import interisland.replication.feed.registry.Serving;
 import interisland.replication.feed.registry.StandIns;
+import interisland.replication.feed.state.Strand;
 import interisland.replication.feed.subscribe.Doubts;
 import interisland.replication.feed.subscribe.FetchedHeads;
 import interisland.replication.feed.subscribe.ForgottenZones;
@@ -96,6 +99,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void discarded(String from) {
     hearing.askAgain(from);
+    registry.get().tenures.askAgainForPapers(from);
     rejectAll(from);
     for (Feed feed : registry.get().takeAll()) {
       FeedSubscriber subscriber = feed.subscribers.get(from);
@@ -251,6 +255,18 @@ final class Sessions implements Transport.Reader {
       case Control.Received receipt -> registry.get().moves.received(from, receipt);
       case Control.PapersPart part ->
           new LongPapers(context, registry.get().tenures).hear(from, part);
+      case Control.AskPapers question ->
+          new MissingPapers(context, registry.get()).answer(from, question);
+      case Control.NoPapers answer -> new MissingPapers(context, registry.get()).hear(from, answer);
+      case Control.Dismissed _ -> new LastApplied(context, registry.get()).waiveAll(origin::equals);
+      case Control.HandedOn(var strands) ->
+          strands.forEach(
+              each ->
+                  registry
+                      .get()
+                      .takeOwn()
+                      .tails
+                      .goOnIn(each.apex(), new Strand(each.began(), each.reached())));
       case Control.Shown shown -> ShortLeaps.hear(context, registry.get(), from, shown);
       case Control.Unknown _ when control.session() == hearing.question() -> hearing.answered(from);
       case Control.Unknown _ when control.session() == EndedSessions.ALL ->
@@ -269,7 +285,7 @@ final class Sessions implements Transport.Reader {
   @Override
   public void restarted(String island) {
     sealedHides().giveBack(island);
-    registry.get().tenures.streamsLost(island);
+    registry.get().tenures.askAgainForPapers(island);
     hearing.askAgain(island);
     for (Feed feed : registry.get().takeAll()) {
       if (feed.session.isWith(island)) {
@@ -323,6 +339,7 @@ final class Sessions implements Transport.Reader {
       LOG.warn("{} knew this island before it was formed, so its own zones are held back", island);
       new Leaps(context.replica(), context.ledger()).formedAgain();
       context.suffixes().pause();
+      new LastApplied(context, registry.get()).waiveAll(_ -> true);
       registry.get().tenures.rebuilt(Leaps.REBUILT);
       context.directory().restored();
       settings.restoredAt = context.replica().time();
