@@ -66,7 +66,7 @@ class FillingDisksTest {
     fill("middle", HISTORY_BYTES * 20, 20);
     changeUntil(() -> !room("middle").isAtLeast(DiskRoom.SHORT));
     IntStream.range(0, 10).forEach(_ -> change());
-    miss("mars", "www.luna.");
+    var _ = miss("mars", "www.luna.");
 
     recovers(() -> room("middle") == DiskRoom.AMPLE);
   }
@@ -98,8 +98,8 @@ class FillingDisksTest {
     relay.fillWithPackets(DiskRoom.LEAST_AMPLE_BYTES + 8 * MIB, 500);
     changeUntil(() -> relay.room() == DiskRoom.TIGHT);
     IntStream.range(0, 20).forEach(_ -> change());
-    miss("luna", "www.mars.");
-    miss("earth", "www.luna.");
+    var _ = miss("luna", "www.mars.");
+    var _ = miss("earth", "www.luna.");
 
     assertThat(world.runUntil(() -> isCurrent("luna") && open("earth") == 0, LIMIT_MS)).isTrue();
     assertThat(relay.room()).isEqualTo(DiskRoom.TIGHT);
