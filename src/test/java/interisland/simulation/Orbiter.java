@@ -3,6 +3,7 @@ package interisland.simulation;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Alarms;
+import interisland.base.store.DiskRoom;
 import interisland.base.store.MemoryStore;
 import interisland.base.time.Loop;
 import interisland.dtn.directory.RelayDirectory;
@@ -21,8 +22,10 @@ public final class Orbiter {
 
   final String name;
   long clockErrorMs;
-  boolean diskNearlyFull;
+  DiskRoom room = DiskRoom.AMPLE;
   private final World world;
+  private long freeWhenEmpty = Long.MAX_VALUE;
+  private long scale;
   private Federation federation;
   private MemoryStore store = new MemoryStore();
   private @Nullable Running running;
@@ -64,12 +67,20 @@ public final class Orbiter {
               around);
       running =
           new Running(
-              life,
-              loop,
-              Relay.informed(directory, store, () -> diskNearlyFull, around),
-              alarms,
-              directory);
+              life, loop, Relay.informed(directory, store, this::room, around), alarms, directory);
     }
+  }
+
+  /** From now on, each byte of its store takes so many of these free ones. */
+  void fillWithPackets(long freeBytes, long scale) {
+    freeWhenEmpty = freeBytes + scale * store.bytes();
+    this.scale = scale;
+  }
+
+  DiskRoom room() {
+    return scale == 0
+        ? room
+        : DiskRoom.of(freeWhenEmpty - scale * store.bytes(), DiskRoom.LEAST_AMPLE_BYTES);
   }
 
   public void kill() {
