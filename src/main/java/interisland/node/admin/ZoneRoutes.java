@@ -376,7 +376,7 @@ public final class ZoneRoutes implements RouteGroup {
   private void remove(Call call) throws IOException {
     Name apex = Orders.zone(call);
     Zone zone = orders.read(() -> island.state().zones().snapshot().get(apex));
-    if (zone == null
+    if ((zone == null || orders.read(() -> island.feeds().localPlaces().mayReplaceReplica(apex)))
         && orders.read(() -> island.feeds().isAwaited(apex))
         && orders.give(new FeedCommand.GiveUp(apex))) {
       call.json(200, Map.of("zone", apex, "given_up", true));
