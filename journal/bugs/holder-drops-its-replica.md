@@ -6,7 +6,7 @@ Found by seeds 81000114, 81000139, 81000264 and 81000463, as soon as the simulat
 
 **Fix.** The replica stays parked while the zone is awaited, and `zone add` or `primary add` replaces it.
 
-**A fault of the first fix.** `moved_followed_zone_skips_serials.py` then failed: `primary add` took the parked replica for the zone's first copy. That order now drops the replica, and `FollowedMoveTest` has the case.
+**A fault of the first fix.** `moved_followed_zone_skips_serials.py` then failed: `primary add` took the parked replica for the zone's first copy. That order now drops the replica, and `FollowedMoveTest` has the case. `zone remove` of the awaited zone was refused for the same reason, which `subscriber_cannot_give_up_awaited_zone.py` shows.
 
 **Cost.** Its memory, until then. `resolver add` at that apex needs the awaited zone to be given up first.
 
