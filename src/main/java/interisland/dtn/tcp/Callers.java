@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import interisland.dtn.link.frame.Challenge;
 import java.net.InetAddress;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +30,14 @@ final class Callers {
    * @param party whose bundle a session first brought
    * @param proven whether it has answered its challenge as that party
    * @param listed the caller's address, if a neighbour has it. An agent answers no challenge, so
-   *     that is all that tells it from a recording
+   *     only that or a certificate tells it from a recording
+   * @param certificate the trusted one that the caller has shown, in place of its address
    */
-  private record Kind(String party, boolean proven, @Nullable InetAddress listed) {
+  private record Kind(
+      String party,
+      boolean proven,
+      @Nullable InetAddress listed,
+      @Nullable Certificate certificate) {
     boolean isStranger() {
       return party.isEmpty();
     }
@@ -48,7 +54,7 @@ final class Callers {
 
   void add(Session stranger, boolean fromListedAddress) {
     InetAddress listed = fromListedAddress ? stranger.socket.getInetAddress() : null;
-    place(stranger, new Kind("", false, listed), MAX_STRANGERS);
+    place(stranger, new Kind("", false, listed, null), MAX_STRANGERS);
   }
 
   /** Notes an authentic bundle, and says whether it is a caller's first. */
@@ -57,8 +63,10 @@ final class Callers {
     if (kind == null || !kind.isStranger()) {
       return false;
     }
-    session.account.moveTo(budget.callers());
-    place(session, new Kind(party, false, kind.listed), MAX_OF_A_PARTY);
+    Certificate shown = PeerCertificate.shownOn(session.secure);
+    session.account.moveTo(shown == null ? budget.callers() : budget.neighbours());
+    place(
+        session, new Kind(party, false, shown == null ? kind.listed : null, shown), MAX_OF_A_PARTY);
     return true;
   }
 
@@ -77,7 +85,7 @@ final class Callers {
         && requireNonNull(kinds.get(session)).party.equals(party)
         && challenges.remove(session, new Challenge(answer.number(), false))) {
       session.account.moveTo(budget.neighbours());
-      place(session, new Kind(party, true, null), MAX_OF_A_PARTY);
+      place(session, new Kind(party, true, null, null), MAX_OF_A_PARTY);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /** What a peer's certificate says about who holds it, and what for (RFC 9174, 4.4). */
 final class PeerCertificate {
@@ -33,6 +34,15 @@ final class PeerCertificate {
 
   static X509Certificate[] chain(SSLSocket secure) throws SSLPeerUnverifiedException {
     return List.of(secure.getSession().getPeerCertificates()).toArray(X509Certificate[]::new);
+  }
+
+  /** The peer's own certificate, or null if the session has no TLS or the peer is not verified. */
+  static @Nullable X509Certificate shownOn(@Nullable SSLSocket secure) {
+    try {
+      return secure == null ? null : chain(secure)[0];
+    } catch (SSLPeerUnverifiedException _) {
+      return null;
+    }
   }
 
   static void requireForLinks(X509Certificate own) throws CertificateException {

@@ -11,7 +11,7 @@
 /// - That bundle may be a recording, so the caller is sent a random number to return under its tag.
 ///   Until it has, it displaces no session that has, and gets data only while the neighbour's other
 ///   sessions bring nothing. A caller from a listed address, such as an agent, is displaced only by
-///   later calls from that address.
+///   later calls from that address, and one with a certificate only by later calls with the same.
 /// - A bundle holds up to a quarter of a second's packets, and at most 60,000 bytes. There is no
 ///   repair, and the plan's times and rate still hold.
 /// - A packet stays in custody until it is reported durable, whatever TCPCL has acknowledged. So a

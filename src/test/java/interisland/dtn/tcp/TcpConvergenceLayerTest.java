@@ -3,8 +3,10 @@ package interisland.dtn.tcp;
 import static interisland.dtn.tcp.TcpRig.HEADER;
 import static interisland.dtn.tcp.TcpRig.IONS_INIT;
 import static interisland.dtn.tcp.TcpRig.OUR_INIT;
+import static interisland.dtn.tcp.TcpRig.ack;
 import static interisland.dtn.tcp.TcpRig.bundle;
 import static interisland.dtn.tcp.TcpRig.hex;
+import static interisland.dtn.tcp.TcpRig.segment;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -123,18 +125,18 @@ class TcpConvergenceLayerTest {
           made.add(challenge);
           return List.of();
         });
-    bring(accepted(), bundle(2, 1));
-    End real = bring(accepted(), bundle(2, 1));
+    rig.bring(accepted(), bundle(2, 1));
+    End real = rig.bring(accepted(), bundle(2, 1));
     byte[] answer = carrying(made.stream().distinct().toList().getLast().answer());
-    bring(real, answer);
+    rig.bring(real, answer);
     for (int i = 0; i < 40; i++) {
-      bring(bring(accepted(), bundle(2, 1)), answer);
+      rig.bring(rig.bring(accepted(), bundle(2, 1)), answer);
     }
     rig.send(bundle(4, 1));
     real.hear(segment(3, 0, "", hex(bundle(4, 1))));
 
     rig.loop.execute(() -> rig.layer.silent(TcpRig.PEER));
-    bring(real, bundle(2, 2));
+    rig.bring(real, bundle(2, 2));
     rig.send(bundle(4, 2));
     real.hear(segment(3, 1, "", hex(bundle(4, 2))));
   }
@@ -142,15 +144,15 @@ class TcpConvergenceLayerTest {
   @Test
   void onlyACallFromItsOwnListedAddressDisplacesACallerThatAnswersNoChallenge() throws Exception {
     var _ = dialled(IONS_INIT); // which lists the address
-    End agent = bring(accepted(), bundle(2, 1));
+    End agent = rig.bring(accepted(), bundle(2, 1));
     for (int i = 0; i < 40; i++) {
-      bring(
+      rig.bring(
           rig.dialUnlisted().say(HEADER).hear(HEADER).say(IONS_INIT).hear(OUR_INIT), bundle(2, 1));
     }
-    bring(agent, bundle(2, 2));
+    rig.bring(agent, bundle(2, 2));
 
     for (int i = 0; i < 16; i++) {
-      bring(accepted(), bundle(2, 1));
+      rig.bring(accepted(), bundle(2, 1));
     }
     agent.isClosed();
   }
@@ -163,17 +165,9 @@ class TcpConvergenceLayerTest {
           answers.add(challenge);
           return List.of();
         });
-    bring(dialled(IONS_INIT), carrying(new Challenge(7, false)));
-    bring(accepted(), carrying(new Challenge(8, false)));
+    rig.bring(dialled(IONS_INIT), carrying(new Challenge(7, false)));
+    rig.bring(accepted(), carrying(new Challenge(8, false)));
     assertThat(answers).filteredOn(Challenge::isAnswer).containsExactly(new Challenge(7, true));
-  }
-
-  /** Returns once the layer has dealt with the bundle. */
-  private End bring(End peer, byte[] bundle) throws Exception {
-    peer.say(segment(3, 0, "", hex(bundle))).hear(ack(3, 0, bundle.length));
-    assertThat(rig.received()).isEqualTo(bundle);
-    var _ = rig.carrier();
-    return peer;
   }
 
   private static byte[] carrying(Challenge challenge) {
@@ -342,15 +336,5 @@ class TcpConvergenceLayerTest {
 
   private End accepted() throws IOException {
     return rig.dial().say(HEADER).hear(HEADER).say(IONS_INIT).hear(OUR_INIT);
-  }
-
-  private static String segment(int flags, long transfer, String items, String data) {
-    return "01%02x%016x".formatted(flags, transfer)
-        + (flags >= 2 ? "%08x%s".formatted(items.length() / 2, items) : "")
-        + "%016x%s".formatted(data.length() / 2, data);
-  }
-
-  private static String ack(int flags, long transfer, long bytes) {
-    return "02%02x%016x%016x".formatted(flags, transfer, bytes);
   }
 }

@@ -146,6 +146,24 @@ final class TcpRig implements AutoCloseable {
     return new End(sockets.getLast());
   }
 
+  /** Returns once the layer has dealt with the bundle. */
+  End bring(End peer, byte[] bundle) throws Exception {
+    peer.say(segment(3, 0, "", hex(bundle))).hear(ack(3, 0, bundle.length));
+    assertThat(received()).isEqualTo(bundle);
+    var _ = carrier();
+    return peer;
+  }
+
+  static String segment(int flags, long transfer, String items, String data) {
+    return "01%02x%016x".formatted(flags, transfer)
+        + (flags >= 2 ? "%08x%s".formatted(items.length() / 2, items) : "")
+        + "%016x%s".formatted(data.length() / 2, data);
+  }
+
+  static String ack(int flags, long transfer, long bytes) {
+    return "02%02x%016x%016x".formatted(flags, transfer, bytes);
+  }
+
   Carrier carrier() {
     return CompletableFuture.supplyAsync(() -> layer.carrier(PEER), loop).join();
   }

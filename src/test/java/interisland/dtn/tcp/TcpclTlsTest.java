@@ -49,6 +49,8 @@ class TcpclTlsTest {
           print("refused")
       """;
 
+  private static final String WITH_TLS = "64746e210401";
+
   @TempDir static Path folder;
 
   private final TcpRig rig = new TcpRig(Protocol.TCPCL);
@@ -199,6 +201,28 @@ class TcpclTlsTest {
 
     eventually(() -> assertThat(rig.alarms.active().toString()).contains("[link_tls] trusted"));
     peer.isClosed();
+  }
+
+  @Test
+  void recordingsFromItsOwnAddressDoNotDisplaceACallerWithACertificate() throws Exception {
+    secure(false);
+    TcpRig.End agent = callWithCertificate();
+    for (int i = 0; i < 40; i++) {
+      TcpRig.End plain = rig.dial().say(TcpRig.HEADER).hear(WITH_TLS);
+      rig.bring(plain.say(TcpRig.IONS_INIT).hear(TcpRig.OUR_INIT), TcpRig.bundle(2, 1));
+    }
+    rig.bring(agent, TcpRig.bundle(2, 2));
+
+    for (int i = 0; i < 16; i++) {
+      var _ = callWithCertificate();
+    }
+    agent.isClosed();
+  }
+
+  private TcpRig.End callWithCertificate() throws Exception {
+    TcpRig.End plain = rig.dial().say(WITH_TLS).hear(WITH_TLS);
+    TcpRig.End secure = new TcpRig.End(tls("peer", false).shakeHands(plain.socket, true));
+    return rig.bring(secure.say(TcpRig.IONS_INIT).hear(TcpRig.OUR_INIT), TcpRig.bundle(2, 1));
   }
 
   private TcpRig.End answerAsNodeTwo() throws IOException {
