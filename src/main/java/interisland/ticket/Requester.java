@@ -25,12 +25,17 @@ public record Requester(InetAddress address, @Nullable String secret) {
 
   /**
    * Refuses to read an inbox that a host on another link may have too. The inbox cannot be named by
-   * the link, as each gateway has its own name for that.
+   * the link, as each gateway has its own name for that. Nor can it tell which links the others are
+   * on.
+   *
+   * @param gateways how many the island has
    */
-  public void requireOwnInbox(Predicate<InetAddress> isOnSeveralLinks) {
-    if (secret == null && address.isLinkLocalAddress() && isOnSeveralLinks.test(address)) {
+  public void requireOwnInbox(int gateways, Predicate<InetAddress> isOnSeveralLinks) {
+    if (secret == null
+        && address.isLinkLocalAddress()
+        && (gateways > 1 || isOnSeveralLinks.test(address))) {
       throw Refusal.invalid(
-          "a host on another of this gateway's links may have your link-local address;"
+          "a host on another link may have your link-local address;"
               + " use another address, or send the header Requester with lookups and inbox calls");
     }
   }

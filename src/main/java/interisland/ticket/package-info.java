@@ -9,10 +9,10 @@
 /// The *requester* is the client's address, so hosts behind one resolver or NAT share an inbox.
 /// Over HTTP, a client can have its own by sending a long random secret in the header `Requester`,
 /// with both lookups and inbox calls; only its hash is stored. A client with a link-local address
-/// must send one to read an inbox, if the gateway is on several links, since another link's host
-/// may have that address too. A requester whose answers have all been dropped is forgotten once it
-/// has been idle for 180 to 360 days. Its inbox then goes on from the `after` of its next reader,
-/// so a client that kept its place sees no gap or repeat.
+/// must send one to read an inbox, unless the island is one gateway on one link, since another
+/// link's host may have that address too. A requester whose answers have all been dropped is
+/// forgotten once it has been idle for 180 to 360 days. Its inbox then goes on from the `after` of
+/// its next reader, so a client that kept its place sees no gap or repeat.
 ///
 /// - `confirm=true`: A denial is confirmed only by a request that left after the ticket was issued,
 ///   once the replica has reached the serial of its reply. If a request for the name was under way

@@ -122,7 +122,7 @@ public final class LookupRoutes implements RouteGroup {
 
   private void inbox(Call call) throws IOException {
     call.requireNetwork();
-    requester(call).requireOwnInbox(Scopes::isOnSeveralLinks);
+    requester(call).requireOwnInbox(views.latest().voters().size(), Scopes::isOnSeveralLinks);
     Duration wait = wait(call.parameter("wait_s").orElse("0"));
     if (wait.isPositive()) {
       call.requireRoomToWait();
