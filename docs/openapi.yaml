@@ -537,7 +537,7 @@ paths:
                   hidden: {type: array, items: {type: string}}
                   exposed: {$ref: "#/components/schemas/Exposed"}
                   primaries: {type: array, items: {type: object, properties: {zone: {type: string}, primary: {type: string}, catalog: {type: boolean}}}}
-                  resolvers: {type: array, items: {type: object, properties: {zone: {type: string}, address: {type: string}}}}
+                  resolvers: {type: array, items: {type: object, properties: {zone: {type: string}, address: {type: string}, share: {type: boolean}, trust_ad: {type: boolean}}}}
                   secondaries: {type: array, items: {type: object, properties: {address: {type: string}, patterns: {type: array, items: {type: string}}, no_key: {type: boolean}}}}
                   subscriptions: {type: array, items: {type: string}}
                   parties: {type: array, items: {type: string}}

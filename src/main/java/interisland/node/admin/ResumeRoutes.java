@@ -73,7 +73,7 @@ public final class ResumeRoutes implements RouteGroup {
   /** A zone that waits, and whether other islands would then get it. */
   record OwnZone(Name zone, boolean published, boolean local, boolean noUpdates) {}
 
-  record Resolver(Name zone, String address) {}
+  record Resolver(Name zone, String address, boolean share, boolean trustAd) {}
 
   record Copier(String address, List<ZonePattern> patterns, boolean noKey) {}
 
@@ -276,7 +276,8 @@ public final class ResumeRoutes implements RouteGroup {
     return island.outside().standings().stream()
         .map(Outside.Standing::way)
         .filter(way -> island.suffixes().awaitsOrder(way.apex()))
-        .map(way -> new Resolver(way.apex(), way.resolver().toString()))
+        .map(
+            way -> new Resolver(way.apex(), way.resolver().toString(), way.share(), way.trustsAd()))
         .toList();
   }
 

@@ -23,6 +23,13 @@ final class ResolverCommand {
 
   private ResolverCommand() {}
 
+  /** A resolver's address, with the options by which it gives names or trust away. */
+  static String addressAndTrust(JsonNode resolver) {
+    return resolver.path("address").asString()
+        + (resolver.path("share").asBoolean() ? " (names are shared)" : "")
+        + (resolver.path("trust_ad").asBoolean() ? " (AD is trusted)" : "");
+  }
+
   /** Every order ends by showing the resolvers. */
   abstract static class Listing extends Order {
     @Override
@@ -31,7 +38,9 @@ final class ResolverCommand {
           result.path("resolvers"),
           row ->
               Stream.of("zone", "address", "serial", "names", "max_names", "failing", "trouble")
-                  .map(field -> Output.cell(row, field))
+                  .map(
+                      field ->
+                          field.equals("address") ? addressAndTrust(row) : Output.cell(row, field))
                   .toList(),
           "ZONE",
           "RESOLVER",

@@ -157,7 +157,7 @@ final class ResumeCommand extends Order {
                 result.path("resolvers"),
                 "zone",
                 "WILL ASK THE RESOLVER",
-                zone -> zone.path("address").asString()),
+                ResolverCommand::addressAndTrust),
             table(
                 result.path("secondaries"), "address", "IS A SECONDARY FOR", ResumeCommand::copied),
             overrides(result.path("overrides")),
