@@ -40,8 +40,8 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
   public static final int ADDRESS_AWAITED = 203;
 
   /**
-   * In place of a {@link #CONFIRMED_AT} record's type: a trusted resolver set AD on every reply
-   * that the verdict was made of. It has no time. Version 0.6 passes it on, and ignores it.
+   * In place of a {@link #CONFIRMED_AT} record's type: a {@link ValidationMark} of a verdict for
+   * which every reply had AD. Version 0.7 reads no more of it than that.
    */
   public static final int AUTHENTIC = 204;
 
@@ -51,6 +51,12 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    * it.
    */
   public static final int FROM_WILDCARD = 205;
+
+  /**
+   * In place of a {@link #CONFIRMED_AT} record's type: any other {@link ValidationMark}. Version
+   * 0.7 passes it on, and ignores it.
+   */
+  public static final int VALIDATED = 206;
 
   public static final int EVERY_TYPE = 0;
 
@@ -81,10 +87,6 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
       }
     }
     return 0;
-  }
-
-  public static Rr authentic(Name name) {
-    return confirmedAt(name, AUTHENTIC, 0);
   }
 
   /** Whether records of a type speak of the verdict, and are not the name's own. */

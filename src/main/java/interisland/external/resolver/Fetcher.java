@@ -495,7 +495,7 @@ final class Fetcher {
           && !Renewal.unchanged(name, held).isWhollyApart()) {
         return keepOld(); // as when it moves to a target that fails
       }
-      Renewal renewal = Renewal.of(name, held, finding);
+      Renewal renewal = Renewal.of(name, held, finding, beganAt);
       if (renewal.isSound()) {
         return readyTarget(renewal.plain())
             .thenCompose(ready -> ready ? store(renewal, succeed(finding)) : keepOld());
@@ -586,7 +586,10 @@ final class Fetcher {
       lastSound = whole ? name : lastSound;
       // A type that fails is tried again a pause after this try, however old the other replies are.
       long from = whole || askedAll ? beganAt : replica.clock().now();
-      long pauseMs = pace.pauseMs(name, whole ? finding.ttlS() : 0, from);
+      long pauseMs =
+          Math.min(
+              pace.pauseMs(name, whole ? finding.ttlS() : 0, from),
+              Math.max(retry().delayMs(), finding.validation().longestPauseMs(from)));
       long tookMs = Math.max(0, replica.clock().now() - from);
       return new Agenda.Next(Math.max(0, pauseMs - tookMs), false);
     }

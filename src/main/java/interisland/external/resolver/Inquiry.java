@@ -10,9 +10,11 @@ import interisland.external.xfr.DnsClient;
 import interisland.external.xfr.Failover;
 import interisland.external.xfr.Server;
 import interisland.zone.Admission;
+import interisland.zone.ValidationMark;
 import interisland.zone.Verdict;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
+import interisland.zone.lookup.Query;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +28,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedErrorCodeOption;
+import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.OPTRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
@@ -67,6 +70,7 @@ record Inquiry(
   /**
    * What was learnt.
    *
+   * @param validation what the verdict is marked with
    * @param ttlS the least TTL among the replies
    * @param failures why each type that is not known is not
    * @param denied whether every sound reply denied the name
@@ -76,6 +80,7 @@ record Inquiry(
    */
   record Finding(
       Verdict verdict,
+      Validation validation,
       long ttlS,
       SortedMap<Integer, String> failures,
       boolean denied,
@@ -87,14 +92,18 @@ record Inquiry(
     }
   }
 
-  /** One reply, with the SOA of its denial. */
+  /**
+   * One reply, with the SOA of its denial.
+   *
+   * @param validUntil see {@link ValidationMark#end}
+   */
   record Part(
       boolean absent,
       List<Rr> records,
       long ttlS,
       boolean stale,
       @Nullable Rr soa,
-      boolean authentic) {
+      long validUntil) {
     boolean isGateways() {
       return soa != null && Delegations.isResolvers(soa);
     }
@@ -120,13 +129,7 @@ record Inquiry(
         .thenComposeAsync(
             first -> {
               if (first.isAlias()) {
-                Verdict alias =
-                    marked(
-                        new Verdict(Verdict.Kind.EXISTS, first.records, List.of()),
-                        first.authentic);
-                return CompletableFuture.completedFuture(
-                    new Finding(
-                        alias, first.ttlS, new TreeMap<>(), false, first.stale, false, Map.of()));
+                return validateAlias(first).thenApply(ends -> alias(first, ends));
               }
               Map<Integer, CompletableFuture<Part>> parts = new LinkedHashMap<>();
               for (int type : way.types()) {
@@ -145,6 +148,30 @@ record Inquiry(
             window.loop);
   }
 
+  /**
+   * The flag of the reply for A speaks for the whole chain, so the alias itself is asked for. If
+   * that fails, and the chain had no AD, the alias is not judged.
+   */
+  private CompletableFuture<Map<Integer, Long>> validateAlias(Part first) {
+    Map<Integer, Long> byChain =
+        first.validUntil == ValidationMark.NEVER ? Map.of() : Map.of(Type.CNAME, first.validUntil);
+    if (!way.trustsAd()) {
+      return CompletableFuture.completedFuture(byChain);
+    }
+    return ask(Type.CNAME)
+        .thenApply(
+            own -> own.records.equals(first.records) ? Map.of(Type.CNAME, own.validUntil) : byChain)
+        .exceptionally(_ -> byChain);
+  }
+
+  private Finding alias(Part first, Map<Integer, Long> ends) {
+    Validation validation = new Validation(ends, way.trustsAd());
+    Verdict verdict =
+        validation.mark(name, new Verdict(Verdict.Kind.EXISTS, first.records, List.of()));
+    return new Finding(
+        verdict, validation, first.ttlS, new TreeMap<>(), false, first.stale, false, Map.of());
+  }
+
   private Finding join(Map<Integer, CompletableFuture<Part>> parts) {
     List<Rr> records = new ArrayList<>();
     SortedSet<Integer> known = new TreeSet<>(List.of(Type.CNAME));
@@ -154,7 +181,7 @@ record Inquiry(
     int bytes = 0;
     boolean stale = false;
     boolean denied = true;
-    boolean authentic = way.trustsAd();
+    Map<Integer, Long> ends = new TreeMap<>();
     boolean witnessed = false;
     for (var entry : parts.entrySet()) {
       int type = entry.getKey();
@@ -183,7 +210,7 @@ record Inquiry(
         bytes += size;
         stale |= part.stale;
         denied &= part.absent;
-        authentic &= part.authentic;
+        ends.put(type, part.validUntil);
         witnessed |= part.soa != null;
         ttlS = Math.min(ttlS, part.ttlS);
       }
@@ -195,31 +222,23 @@ record Inquiry(
     if (failures.isEmpty() || stale || failures.containsValue(DISAGREE)) {
       reusable.clear();
     }
-    if (denied && failures.isEmpty()) {
-      return new Finding(
-          marked(way.denial(name), authentic), ttlS, failures, denied, stale, witnessed, reusable);
-    }
+    // Each reply shows that the name is no alias.
+    ends.values().stream().max(Long::compare).ifPresent(end -> ends.put(Type.CNAME, end));
+    Validation validation = new Validation(ends, way.trustsAd());
     records.add(Verdict.knownTypes(name, known));
-    records.sort(null);
+    Verdict verdict =
+        denied && failures.isEmpty()
+            ? way.denial(name)
+            : new Verdict(Verdict.Kind.EXISTS, records, List.of());
     return new Finding(
-        marked(new Verdict(Verdict.Kind.EXISTS, records, List.of()), authentic),
+        validation.mark(name, verdict),
+        validation,
         ttlS,
         failures,
         denied,
         stale,
         witnessed,
         reusable);
-  }
-
-  private Verdict marked(Verdict verdict, boolean authentic) {
-    return authentic
-        ? new Verdict(
-            verdict.kind(),
-            Stream.concat(verdict.records().stream(), Stream.of(Verdict.authentic(name)))
-                .sorted()
-                .toList(),
-            List.of())
-        : verdict;
   }
 
   private CompletableFuture<Part> ask(int type, Map<Integer, Part> earlier) {
@@ -249,12 +268,38 @@ record Inquiry(
   }
 
   private CompletableFuture<Part> ask(Server server, int type) {
+    return client
+        .askWithEdns(server, query(type))
+        .thenApply(reply -> read(reply, type))
+        .thenCompose(
+            part ->
+                part.validUntil == ValidationMark.WHILE_FRESH
+                    ? askForSignatures(server, type, part)
+                    : CompletableFuture.completedFuture(part));
+  }
+
+  /**
+   * Repeats a question whose reply had AD, to learn when its signatures expire. The first query
+   * must not ask for them, since resolvers then turn off their filters and block lists for signed
+   * names.
+   */
+  private CompletableFuture<Part> askForSignatures(Server server, int type, Part first) {
+    Message query = query(type);
+    query.addRecord(new OPTRecord(Query.MAX_UDP_BYTES, 0, 0, ExtendedFlags.DO), Section.ADDITIONAL);
+    return client
+        .ask(server, query)
+        .thenApply(reply -> read(reply, type))
+        .thenApply(signed -> signed.validUntil == ValidationMark.NEVER ? first : signed)
+        .exceptionally(_ -> first);
+  }
+
+  private Message query(int type) {
     Message query = client.newQuery(name, type);
     query.getHeader().setFlag(Flags.RD);
     if (way.trustsAd()) {
       query.getHeader().setFlag(Flags.AD);
     }
-    return client.askWithEdns(server, query).thenApply(reply -> read(reply, type));
+    return query;
   }
 
   private Part read(Message reply, int type) {
@@ -287,7 +332,7 @@ record Inquiry(
             Math.min(soa.getTTL(), soa.getMinimum()),
             own.stale,
             Rr.of(soa),
-            own.authentic);
+            own.validUntil);
       }
       refers |= record.getType() == Type.NS;
     }
@@ -300,7 +345,7 @@ record Inquiry(
     checkDenial(absent, type, null);
     // A denial without an SOA has no TTL. It lasts as long as the name's records, if it has any.
     return new Part(
-        absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null, own.authentic);
+        absent, List.of(), type == Type.A ? 0 : WayOut.MAX_TTL_S, own.stale, null, own.validUntil);
   }
 
   /** An overridden name exists, so an override denies only types. */
@@ -324,8 +369,11 @@ record Inquiry(
         ttlS = Math.min(ttlS, record.getTTL());
       }
     }
-    boolean authentic = way.trustsAd() && reply.getHeader().getFlag(Flags.AD);
-    return new Part(false, List.copyOf(records), ttlS, isStale(reply), null, authentic);
+    long validUntil =
+        way.trustsAd() && reply.getHeader().getFlag(Flags.AD)
+            ? Validation.endOf(reply, client.clock().millis())
+            : ValidationMark.NEVER;
+    return new Part(false, List.copyOf(records), ttlS, isStale(reply), null, validUntil);
   }
 
   /** Whether the resolver answered from its cache because it could not do better (RFC 8767). */

@@ -4,6 +4,7 @@ import interisland.base.time.SetBack;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Wire;
+import interisland.zone.ValidationMark;
 import interisland.zone.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,25 +38,29 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
         times(held));
   }
 
-  static Renewal of(Name name, Verdict held, Inquiry.Finding finding) {
+  static Renewal of(Name name, Verdict held, Inquiry.Finding finding, long now) {
     if (held.kind() == Verdict.Kind.ABSENT && finding.denied() && !finding.failures().isEmpty()) {
       return unchanged(name, held);
     }
     SortedSet<Integer> kept = knownTypes(held);
     kept.retainAll(finding.failures().keySet());
+    boolean sameAlias =
+        finding.verdict().records().stream()
+            .anyMatch(each -> each.type() == Type.CNAME && held.records().contains(each));
+    Validation validation =
+        finding
+            .validation()
+            .keeping(held, sameAlias ? Set.of(Type.CNAME) : kept)
+            .steadied(held, now);
     if (kept.isEmpty()) {
-      return new Renewal(name, finding.verdict(), kept, Map.of());
+      return new Renewal(name, validation.mark(name, finding.verdict()), kept, Map.of());
     }
     SortedSet<Integer> known = knownTypes(finding.verdict());
     known.addAll(kept);
     List<Rr> records = new ArrayList<>(finding.verdict().records());
     records.removeIf(record -> record.type() == Verdict.KNOWN_TYPES);
     records.add(Verdict.knownTypes(name, known));
-    if (!held.records().contains(Verdict.authentic(name))) {
-      records.remove(Verdict.authentic(name)); // what is kept had no AD
-    }
     held.records().stream().filter(record -> kept.contains(record.type())).forEach(records::add);
-    records.sort(null);
     Map<Integer, Long> before = times(held);
     Map<Integer, Long> times = new TreeMap<>();
     for (int type : kept) {
@@ -64,7 +69,8 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
         times.put(type, time);
       }
     }
-    return new Renewal(name, new Verdict(Verdict.Kind.EXISTS, records, List.of()), kept, times);
+    Verdict merged = new Verdict(Verdict.Kind.EXISTS, records, List.of());
+    return new Renewal(name, validation.mark(name, merged), kept, times);
   }
 
   /** A verdict that no longer speaks for these types. An alias or a denial then speaks for none. */
@@ -72,7 +78,8 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
     SortedSet<Integer> known = types.contains(Type.CNAME) ? new TreeSet<>() : knownTypes(held);
     known.removeAll(types);
     Stream<Rr> kept =
-        held.records().stream().filter(each -> known.contains(each.type()) || isTime(each));
+        held.records().stream()
+            .filter(each -> known.contains(each.type()) || Verdict.isNote(each.type()));
     return new Verdict(
         Verdict.Kind.EXISTS,
         Stream.concat(kept, Stream.of(Verdict.knownTypes(name, known))).sorted().toList(),
@@ -174,8 +181,7 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
   }
 
   private static boolean isTime(Rr record) {
-    return record.type() == Verdict.CONFIRMED_AT
-        && Verdict.confirmedType(record.data(), 0) != Verdict.AUTHENTIC;
+    return record.type() == Verdict.CONFIRMED_AT && !ValidationMark.is(record);
   }
 
   private static Map<Integer, Long> times(Verdict verdict) {

@@ -4,6 +4,7 @@ import interisland.dns.Name;
 import interisland.dns.Wire;
 import interisland.zone.Node;
 import interisland.zone.Records;
+import interisland.zone.ValidationMark;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
@@ -42,7 +43,7 @@ final class ChainStep {
   /** The age of what was read for the name, if it has one apart from its zone's, or else 0. */
   long ownAgeMs;
 
-  /** See {@link Verdict#AUTHENTIC}. */
+  /** Whether a {@link ValidationMark} holds for what was read. */
   boolean authentic;
 
   /** For a partial replica: see {@link Verdict#wildcardEncloser}. */
@@ -114,12 +115,17 @@ final class ChainStep {
   void readNotes(int type, long now, Zones zones, Zone of) {
     byte[] bytes = node.bytes();
     select(Verdict.CONFIRMED_AT);
-    authentic = false;
+    long validUntil = ValidationMark.NEVER;
+    boolean hasOwnMark = false;
     wildcardEncloser = 0;
     for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
       int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
-      if (covered == Verdict.AUTHENTIC) {
-        authentic = true;
+      if (ValidationMark.is(bytes, at + Records.HEADER_BYTES)) {
+        int marked = ValidationMark.type(bytes, at + Records.HEADER_BYTES);
+        if (marked == type || (marked == Verdict.EVERY_TYPE && !hasOwnMark)) {
+          validUntil = ValidationMark.end(bytes, at + Records.HEADER_BYTES);
+          hasOwnMark = marked == type;
+        }
       } else if (covered == Verdict.FROM_WILDCARD) {
         wildcardEncloser = (int) Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
       } else if (covered == type || covered == Verdict.EVERY_TYPE) {
@@ -128,6 +134,7 @@ final class ChainStep {
         ownAgeMs = Math.max(ownAgeMs, zones.ageMs(of, time - aheadMs, now));
       }
     }
+    authentic = ValidationMark.holds(validUntil, now, zones, of, ownAgeMs);
     selected = NOTHING;
   }
 

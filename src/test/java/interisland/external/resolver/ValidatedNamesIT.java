@@ -38,6 +38,9 @@ class ValidatedNamesIT {
       assertThat(lab.dig("tharsis-1", "+short", "in.signed.net."))
           .isEqualTo("www.signed.net.\n192.0.2.1\n");
 
+      assertThat(flags(lab, "out.signed.net.", "CNAME")).contains(" ad");
+      assertThat(lab.command("resolver", "list", "--island=earth").ok()).contains("AD is trusted");
+
       lab.command("resolver", "add", ".", unbound.address(), "--no-trust-ad", "--island=earth")
           .ok();
       eventually(() -> assertThat(flags(lab, "www.signed.net.")).doesNotContain(" ad"));
