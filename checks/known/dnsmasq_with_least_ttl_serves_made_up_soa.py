@@ -11,6 +11,6 @@ NAME = "www.shop.example."
 way_out()
 assert wait(lambda: "SERVFAIL" not in seen(EARTH, NAME), 30), "the name never came"
 dnsmasq(EARTH, "" if CONTROL else "--min-cache-ttl=60")
-seen(CACHE, NAME, "SSHFP")
+seen(CACHE, NAME, "AAAA")
 got = sh(f"dig @{CACHE} +short {NAME} SOA").strip()
 verdict(not got, f"for the SOA of {NAME}, dnsmasq gives '{got}'")
