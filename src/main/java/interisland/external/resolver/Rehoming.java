@@ -8,6 +8,7 @@ import interisland.dns.Name;
 import interisland.external.resolver.OutsideZone.Entry;
 import interisland.external.xfr.MirroredTable;
 import interisland.external.xfr.Server;
+import interisland.zone.ValidationMark;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import java.util.List;
@@ -119,7 +120,7 @@ final class Rehoming {
     return new Verdict(
         dated.kind(),
         dated.records().stream()
-            .filter(record -> way.trustsAd() || !record.equals(Verdict.authentic(name)))
+            .filter(record -> way.trustsAd() || !ValidationMark.is(record))
             .toList(),
         List.of());
   }
