@@ -2,7 +2,6 @@
 Fault: The command prints "; refused", with no cause, and exits with 0. A script takes that for an answer without records, though the
   name has 2,400. A lookup that is refused at once exits with 1.
 Right: Status 1, and the cause. docs/reference/commands.md: "1: refused or failed; the cause is printed".
-Promise: O9.
 Cause: LookupCommand.call returns 0 for all that is not pending, and a ticket's `refused` comes with HTTP 200.
 With --control the name has 24 records.
 Run from the root of a checkout. Exits 1 while the fault is there."""

@@ -3,7 +3,6 @@
 Fault: At the second time both gateways leave the log at once, each taking the other for part of a majority that will refill it. The third
   alone cannot, and neither reads its sound folder again. No update is saved until they are restarted, and the alarm says to `salvage` or restore.
 Right: Updates are saved again within seconds of the disks' recovery, as after the first time.
-Promises: N1, N3, N11, B13.
 Cause (by reading): `Participant.failed` calls `awaitCheckpoint` if `damagedBefore && standing.othersAreAMajority()`. That goes by greetings from before
   the failure, with none of the wait that `leaveIfAstray` has (`LEAVE_TICKS`), and it sets no `rereadTick`. `damagedBefore` lasts as long as the process.
 With --control the second failure hits one gateway only. With --all both hit all three.

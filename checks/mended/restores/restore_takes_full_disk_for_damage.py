@@ -2,7 +2,6 @@
 Fault: The command takes the full disk for a damaged folder. It says that part of the folder "is lost", that the ceilings "cannot be trusted",
   and that the operator must give `--leap 1000000000`, which voids the ceilings and the folder's record of serials and hidden zones.
 Right: It says that the disk is full, and asks for no leap.
-Promises: R4, N6, and the runbook's "A folder that cannot be read".
 Cause (by reading): `ReplacedFolders.read` sets `damaged` for every IOException and RuntimeException, also an `UnwritableException`.
 With --control the disk has room. It needs root and a free loop device.
 Run from the root of a checkout. Exits 1 while the fault is there."""

@@ -3,7 +3,6 @@
 Fault: The twin was not made again, and no alarm said so. So the one bad bit stops the gateway: it refuses every lookup under
   `untrusted-folder` until an operator gives `vouch --accept-loss`. Row J8 and `deleted_log_twin_is_not_made_again` are only of the log's twin.
 Right: The gateway answers and has every ticket. Or it raised an alarm while it had no twin.
-Promises: DL1, N1, B15, B16.
 Cause (by reading): `JournalFiles.prepare` copies the twin only if `!twinned`, and looks again only for the mark. `RocksDisk.overwrite`
   keeps each file open, so it goes on writing to the unlinked ones. The same holds if `tickets/` is deleted: give --first.
 With --control nothing is deleted.

@@ -3,7 +3,6 @@
 Fault: `vouch` says that the folder "cannot be used", and names no way on. The runbook's table sends a damaged lone folder to `salvage`,
   which leaps the serials and needs `resume` and `adopt`, though nothing is lost.
 Right: `vouch` mends the file from its second copy, as a start does, and the gateway serves all its updates.
-Promises: N16, and the runbook.
 Cause (by reading): `Founding.open` calls `DataFolder.open` alone, with none of `mendCheckpoint`, `dropDamagedCheckpoint` and `mendLog`
   that `FolderOpener.open` falls back on. `skip` and `skip --cancel` open the folder in the same way.
 With --control no bit is flipped.
