@@ -1,16 +1,16 @@
 """Islands of one or more gateways, each told the size of its machine, for the scripts about limits of size."""
 import sys
 from rig import *
-import base64
-import collections
+import base64  # noqa: F401
+import collections  # noqa: F401
 import concurrent.futures
 import http.client
 import json
-import random
+import random  # noqa: F401
 import resource
-import socket
-import struct
-import threading
+import socket  # noqa: F401
+import struct  # noqa: F401
+import threading  # noqa: F401
 
 CONTROL = "--control" in sys.argv
 resource.setrlimit(
