@@ -41,6 +41,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [trusting-a-primarys-ixfr](trusting-a-primarys-ixfr.md) | when a primary's steps may be put on our records |
 | [delayed-changes](delayed-changes.md) | keeping an update or order that the network delayed from undoing a later one |
 | [zone-table](zone-table.md) | the table off the heap, and its snapshots |
 | [zone-text-and-updates](zone-text-and-updates.md) | reading zone files, and the rules of updates |
@@ -65,6 +66,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [refusing-by-steps](refusing-by-steps.md) | what a nearly full disk refuses first, and never |
 | [raft](raft.md) | fitting MicroRaft to a large state |
 | [store](store.md) | RocksDB or SQLite |
 | [state-loop](state-loop.md) | the cost of applying a small entry |
@@ -98,6 +100,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [ranks-at-a-resolver](ranks-at-a-resolver.md) | which names a full resolver pushes out |
+| [former-zones](former-zones.md) | answering from a name's old zone until its new one can |
+| [room-for-names](room-for-names.md) | keeping names on demand within the smallest gateway's memory |
 | [ad-flag](ad-flag.md) | passing on a validating resolver's word |
 | [hearing-of-answers](hearing-of-answers.md) | a command that runs when tickets are answered |
 | [wanted-names](wanted-names.md) | why a wanted name is a stored wish |
@@ -132,6 +137,9 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [moves-left-open](moves-left-open.md) | the traced seeds of moves, and the bugs that are left |
+| [guard-against-skips](guard-against-skips.md) | refusing a full copy that no order allows |
+| [asking-for-papers](asking-for-papers.md) | how a taker gets a deed's lost papers |
 | [delta-encoding](delta-encoding.md) | encoding changes against what the receiver holds |
 | [real-histories](real-histories.md) | link bytes for real and lifelike zones |
 | [feed-segment-size](feed-segment-size.md) | how large a segment is |
@@ -209,6 +217,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [format-8](format-8.md) | pinning the last 0.7 |
+| [charging-calls](charging-calls.md) | charging lists, loads and slow readers before they take memory |
 | [idle-sites](idle-sites.md) | what an idle site writes to its device, and what wakes it |
 | [small-sites](small-sites.md) | an idle gateway's writes and wake-ups, and its memory on a small machine |
 | [jvm](jvm.md) | the collector, the compilers and the start-up cache |
@@ -228,6 +238,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 
 | file | about |
 |---|---|
+| [checks-of-0.8](checks-of-0.8.md) | what was mended, tried and left in 0.8, and every check that changed |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [checking-state-and-recovery](checking-state-and-recovery.md) | a second look at state, hiding and recovery, with stock clients |
 | [checking-ceilings-and-bases](checking-ceilings-and-bases.md) | a second look at ceilings, bases, inboxes, twins, overrides and the lone audit |
