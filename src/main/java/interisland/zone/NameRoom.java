@@ -31,6 +31,11 @@ public record NameRoom(long bytes) {
     return bytes == AMPLE ? ANY : new NameRoom(bytes);
   }
 
+  /** The heap of the gateway that has this room, which must not be {@link #ANY}. */
+  public long heapBytes() {
+    return Share.NAME.heapFor(bytes);
+  }
+
   public NameRoom atMost(NameRoom other) {
     return other.bytes < bytes ? other : this;
   }

@@ -37,6 +37,11 @@ public enum Share {
     this.maxBytes = maxMib << 20;
   }
 
+  /** The least heap of which this share is so many bytes. */
+  public long heapFor(long bytes) {
+    return bytes * parts;
+  }
+
   long of(long heapBytes) {
     return Math.min(maxBytes, heapBytes / parts);
   }

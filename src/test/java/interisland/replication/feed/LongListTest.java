@@ -72,6 +72,38 @@ class LongListTest {
     return countAndLargest[1];
   }
 
+  @Test
+  void aListThatWouldNotFitTheSmallestGatewayIsRefusedUntilItHasMoreMemory() {
+    hub.order(new FeedCommand.SetNameRoom("small", 1 << 20));
+    fill(earth, 0, ZONES);
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns(FIRST)));
+    sea.run(60_000);
+    assertThat(listed(hub)).isZero();
+    assertThat(hub.alarms()).singleElement().asString().contains("needs more memory");
+
+    sea.network.sent.clear();
+    sea.run(600_000);
+    assertThat(sea.bytes("earth", "hub"))
+        .as("the list is not sent again and again")
+        .isLessThan(5000);
+
+    hub.order(new FeedCommand.SetNameRoom("small", Long.MAX_VALUE));
+    sea.skippedMs += 3_600_000;
+    sea.awaitEqual(FIRST, earth, hub);
+  }
+
+  @Test
+  void soIsOneThatGrowsPastItLittleByLittle() {
+    hub.order(new FeedCommand.SetNameRoom("small", 1 << 20));
+    hub.order(new FeedCommand.Subscribe(Archipelago.patterns(FIRST)));
+    for (int from = 0; from < ZONES; from += 1000) {
+      fill(earth, from, from + 1000);
+      sea.run(30_000);
+    }
+    assertThat(listed(hub)).isBetween(4000, 5000);
+    assertThat(hub.alarms()).anyMatch(alarm -> alarm.contains("needs more memory"));
+  }
+
   private void subscribe() {
     fill(earth, 0, ZONES);
     mars = sea.found("mars", FIRST, LAST);

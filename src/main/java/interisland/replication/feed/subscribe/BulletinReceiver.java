@@ -72,6 +72,8 @@ public final class BulletinReceiver {
     if (!isLong(feed, message)) {
       return false;
     }
+    new ListRoom(context)
+        .requireToRead(feed, message, requireNonNull(FeedMessage.Bulletin.extent(message)));
     context.store().put(key(feed), message);
     Intake intake = new Intake();
     intake.arrivedAt = context.replica().time();
@@ -195,13 +197,16 @@ public final class BulletinReceiver {
    * The size of the list after a change. Throws if an apex is listed twice, or if the {@code last}
    * change leaves the list too long.
    */
-  private static long checkedSize(
+  private long checkedSize(
       Feed feed, ToldList list, Catalog.Change change, long before, boolean last) {
     long added =
         change.listed().stream().filter(each -> feed.catalog.get(each.id()) == null).count();
     long size = before + added - change.delisted().size();
     if (last && size > Catalog.MAX_ZONES) {
       throw new MalformedException("the list has more than " + Catalog.MAX_ZONES + " zones");
+    }
+    if (last) {
+      new ListRoom(context).requireToHold(feed, size);
     }
     change.listed().forEach(listing -> list.requireUnique(feed.catalog, listing));
     return size;

@@ -153,6 +153,16 @@ public sealed interface FeedMessage {
       return new Extent(complete, Math.max(in.count(Packing.MAX_UNPACKED_BYTES), in.remaining()));
     }
 
+    /** How many entries an encoded bulletin has. It is unpacked, but they are not read. */
+    public static int entries(byte[] message) {
+      ByteReader in = new ByteReader(message);
+      in.skip(2);
+      var _ = readBeat(in);
+      ByteReader table = Packing.read(in);
+      var _ = ListedDeeds.read(table);
+      return table.count(Catalog.MAX_ZONES);
+    }
+
     private static SignedHeartbeat readBeat(ByteReader in) {
       return new SignedHeartbeat(in.varint(), in.varint(), in.varint(), new byte[0], in.sized());
     }
