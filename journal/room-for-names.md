@@ -23,4 +23,4 @@ The gap between the first two lets a flood reach the mark at which its misses ar
 | Share a wildcard's records among its names | It mends one input. Large distinct answers would do the same. |
 | Let go of idle origins | Their rows hold the counts of replies, which both ends must agree on. Making them small was enough. |
 
-**Cost.** A declined verdict has crossed the link for nothing, and leaves a row until its origin has forgotten it. A held name that grows on an island at 150% is dropped, even if it is pinned. A gateway of 256 MiB asks at most 3,800 different islands in its life.
+**Cost.** A declined verdict has crossed the link for nothing, and leaves a row until its origin has forgotten it. A held name that grows on an island at 150% is dropped, even if it is pinned. A gateway of 256 MiB asks at most 1,500 different islands in its life. With 4 KiB charged for each, 9,900 sites still ended it: that left out their streams and feeds.

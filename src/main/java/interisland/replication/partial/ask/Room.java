@@ -18,7 +18,7 @@ public final class Room {
   public static final long ANY = Long.MAX_VALUE;
 
   /** What an {@link Origin} takes of the heap, with its streams and its zone list. */
-  static final int ORIGIN_BYTES = 4 << 10;
+  static final int ORIGIN_BYTES = 10 << 10;
 
   /** An outstanding name and an open ticket each take this much in their logs' filters. */
   private static final int AWAITED_BYTES = 16;
