@@ -2,12 +2,18 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.Cbor;
 import interisland.dns.Serials;
+import interisland.dtn.directory.DirectoryCommand;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.state.Carried;
+import interisland.replication.feed.state.Moment;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
+import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
@@ -367,5 +373,98 @@ class CarriedReplicaTest extends AbsentSubscriber {
     }
     edit(holder, 2);
     return holder;
+  }
+
+  @Test
+  void aRowOfTheLastReleaseIsRead() {
+    record Earlier(
+        String maker, Head head, List<String> holders, long generation, List<String> asked) {}
+    Head head = new Head(1, 2, new byte[32], new byte[32]);
+    byte[] row = Cbor.encode(new Earlier("earth", head, List.of("luna"), 7, List.of()));
+
+    assertThat(Cbor.decode(row, Carried.class))
+        .isEqualTo(new Carried("earth", head, new Moment(0, 0), List.of("luna"), 7, List.of()));
+  }
+
+  /** Earth's list of its second stay comes after Luna's, whose copy Mars has declined meanwhile. */
+  @Test
+  void aLateListOfAnEarlierHolderDoesNotKeepTheCopyAway() {
+    startAndCutMarsOff();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("*.earth.")));
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(FARM)));
+    reconnect();
+    cutMarsOff();
+    offer("luna");
+    offer("earth");
+    List<StreamMessage> late = new ArrayList<>();
+    sea.network.lost =
+        sent -> sent.from().equals("earth") && sent.to().equals("mars") && late.add(sent);
+    sea.network.open = (_, _) -> true;
+    sea.run(5000);
+    move(earth, luna);
+    mars.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    sea.run(70_000);
+
+    sea.network.lost = _ -> false;
+    late.forEach(mars.transport::receive);
+    assertMarsGetsEverySerial(luna);
+  }
+
+  /** Mars sees no deed of Earth's second stay, and no list of it. */
+  @Test
+  void theIslandThatMadeAReplicaIsAskedForASecondStayThatNobodySaw() {
+    startWithTitan();
+    offer("luna");
+    reconnect();
+    cutMarsOff();
+    offer("earth");
+    edit(earth, 1);
+    offer("luna");
+    Island titan = sea.islands.get("titan");
+    move(earth, titan);
+    sea.network.open = (from, to) -> !(from.equals("earth") && to.equals("mars"));
+    mars.order(new DirectoryCommand.Replace(earth.directory.federation()));
+    sea.run(130_000);
+
+    assertMarsGetsEverySerial(titan);
+  }
+
+  @Test
+  void aGatewayThatReloadsAfterAReplicaIsDroppedActsAsTheOthers() {
+    assertThat(openingsAfterADrop(true)).isEqualTo(openingsAfterADrop(false));
+  }
+
+  /** Mars once had a local zone at the apex. */
+  private long openingsAfterADrop(boolean reloads) {
+    startAndCutMarsOff();
+    mars.replica.entry(
+        () -> {
+          mars.feeds.localPlaces().take(APEX);
+          mars.create(FARM, 1, 2);
+        });
+    mars.replica.entry(() -> mars.remove(APEX));
+    edit(earth, 3);
+    reconnect();
+    sea.awaitEqual(FARM, earth, mars);
+    cutMarsOff();
+    edit(earth, 1);
+    offer("luna");
+    luna.replica.entry(() -> luna.create(FARM, 9, 50));
+    edit(luna, 1);
+    sea.network.open = (_, _) -> true;
+    sea.couriers.release("mars");
+    assertThat(
+            sea.scheduler.runUntil(
+                () -> mars.zone(FARM) == null || !mars.zone(FARM).whole(), 70_000))
+        .isTrue();
+    if (reloads) {
+      mars.restart();
+    }
+    sea.network.sent.clear();
+    sea.run(70_000);
+    return sea.network.sent.stream()
+        .filter(sent -> sent.from().equals("mars") && sent.channel() == Transport.Channel.CONTROL)
+        .filter(sent -> Control.decode(sent.bytes()).body() instanceof Control.Open)
+        .count();
   }
 }
