@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
 import interisland.dns.ZonePattern;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.federation.Party;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Control;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +42,64 @@ class HubTest {
     FeedStatus.Trace trace = earth.feeds.trace(Name.of("earth"), 2002);
     assertThat(trace.confirmed()).containsExactly("ceres", "earth", "hub");
     assertThat(trace.waiting()).containsExactly("vesta");
+  }
+
+  /** An upstream at 0.7 reads so many patterns as every zone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubWithOverAThousandPatternsCopiesOnlyTheirZones(boolean upstreamReadsAll) {
+    if (!upstreamReadsAll) {
+      sea.network.damage = HubTest::asReadBy07;
+    }
+    Island earth = sea.found("earth");
+    Island hub = sea.found("hub");
+    Island ceres = sea.found("ceres", zones(0));
+    Island vesta = sea.found("vesta", zones(1));
+    List.of("z0.earth", "z1.earth").forEach(apex -> earth.add(apex, 3));
+    earth.add("archive.earth", 3);
+    sea.awaitEqual("z0.earth", earth, hub, ceres);
+    sea.awaitEqual("z1.earth", earth, hub, vesta);
+    earth.add("later.earth", 3);
+    sea.run(30_000);
+    sea.network.sent.clear();
+    earth.edit("archive.earth", 10, 100, 250);
+    earth.edit("z0.earth");
+    sea.awaitEqual("z0.earth", earth, hub, ceres);
+    sea.run(30_000);
+    assertThat(List.of("archive.earth", "later.earth")).noneMatch(apex -> hub.zone(apex).whole());
+    assertThat(sea.bytes("earth", "hub")).isLessThan(20_000);
+
+    ceres.order(new FeedCommand.Subscribe(Archipelago.patterns("archive.earth.")));
+    sea.awaitEqual("archive.earth", earth, hub, ceres);
+    assertThat(List.of(earth, hub, ceres)).allMatch(island -> island.alarms().isEmpty());
+  }
+
+  private static String[] zones(int first) {
+    return IntStream.range(0, 501)
+        .mapToObj(n -> "z" + (first + 2 * n) + ".earth.")
+        .toArray(String[]::new);
+  }
+
+  private static StreamMessage asReadBy07(StreamMessage message) {
+    if (!message.to().equals("earth") || message.channel() != Transport.Channel.CONTROL) {
+      return message;
+    }
+    Control control = Control.decode(message.bytes());
+    Control.Body body =
+        switch (control.body()) {
+          case Control.Open open ->
+              new Control.Open(
+                  new Choice(open.patterns()).patterns(),
+                  open.epoch(),
+                  open.beat(),
+                  open.root(),
+                  open.positions(),
+                  open.more());
+          case Control.Widen widen -> new Control.Widen(new Choice(widen.patterns()).patterns());
+          default -> control.body();
+        };
+    byte[] bytes = new Control(control.origin(), control.session(), body).encode();
+    return new StreamMessage(message.from(), message.to(), message.channel(), bytes);
   }
 
   @Test

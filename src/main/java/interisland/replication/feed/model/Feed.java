@@ -324,12 +324,12 @@ public final class Feed {
   }
 
   /**
-   * Whether we want a listed zone whole, but {@link #takes} refuses it as another origin's or as
-   * forked, or its copy is put off or refused.
+   * Whether the upstream may send a listed zone whole, but {@link #takes} refuses it as unwanted,
+   * as another origin's or as forked, or its copy is put off or refused.
    */
   public boolean declines(Listing listing) {
     return listing.shape().whole()
-        && wants(listing.apex())
+        && (wants(listing.apex()) || wanted.areTooManyToTell())
         && (!takes(listing.apex())
             || comparisons.isPutOff(listing.id())
             || gaps.isRefused(listing.id()));

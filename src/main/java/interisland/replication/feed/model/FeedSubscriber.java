@@ -129,7 +129,7 @@ public final class FeedSubscriber {
     this.island = island;
     this.state = state;
     cursors = new StoredMap<>(store, FeedTable.CURSORS.key(origin).text(island), Cursor.class);
-    choice = new Choice(state.patterns);
+    choice = Choice.gathered(state.patterns);
     due.addAll(cursors.keys());
   }
 
@@ -150,7 +150,7 @@ public final class FeedSubscriber {
   }
 
   public void choose(List<ZonePattern> patterns) {
-    choice = new Choice(patterns);
+    choice = Choice.gathered(patterns);
     state.patterns = choice.patterns();
   }
 

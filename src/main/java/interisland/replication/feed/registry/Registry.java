@@ -478,7 +478,7 @@ public final class Registry {
     feed.subscribers.values().stream()
         .filter(subscriber -> !(subscriber.island.equals(upstream) && subscriber.isStandIn()))
         .forEach(subscriber -> patterns.addAll(subscriber.state.patterns));
-    Choice wanted = new Choice(patterns);
+    Choice wanted = Choice.gathered(patterns);
     if (wanted.patterns().equals(feed.wanted.patterns())) {
       return;
     }
@@ -486,8 +486,8 @@ public final class Registry {
     feed.wanted.choose(wanted);
     if (onlyWider) {
       feed.session.widen();
-      if (feed.catalog.all().stream().anyMatch(feed::declines)) {
-        feed.endSession(); // only an opening can tell the upstream not to send a zone
+      if (feed.wanted.areTooManyToTell() || feed.catalog.all().stream().anyMatch(feed::declines)) {
+        feed.endSession(); // only an opening can tell the upstream which zones not to send
       }
     } else {
       // Messages on their way may carry zones that we are about to drop.

@@ -18,7 +18,7 @@ public final class Wants {
 
   public Wants(FeedRow row) {
     this.row = row;
-    choice = new Choice(row.wanted);
+    choice = Choice.gathered(row.wanted);
   }
 
   public List<ZonePattern> patterns() {
@@ -27,6 +27,11 @@ public final class Wants {
 
   public boolean matches(Name apex) {
     return choice.matches(apex);
+  }
+
+  /** Whether the patterns are so many that an upstream may take them for every zone. */
+  public boolean areTooManyToTell() {
+    return row.wanted.size() > Choice.MAX_PATTERNS;
   }
 
   public void choose(Choice chosen) {
@@ -41,7 +46,8 @@ public final class Wants {
 
   /** Adds to the {@link #inherited} patterns. */
   public void inherit(Stream<ZonePattern> patterns) {
-    row.inherited = new Choice(Stream.concat(row.inherited.stream(), patterns).toList()).patterns();
+    row.inherited =
+        Choice.gathered(Stream.concat(row.inherited.stream(), patterns).toList()).patterns();
   }
 
   public void dropInherited() {

@@ -16,11 +16,20 @@ public final class Choice {
   private final List<ZonePattern> patterns;
   private final Map<Name, List<ZonePattern>> byBase = new HashMap<>();
 
-  /** More patterns than the limit, which a hub may gather, become every zone. */
+  /** More patterns than the limit become every zone. */
   public Choice(Collection<ZonePattern> chosen) {
+    this(chosen, MAX_PATTERNS);
+  }
+
+  /** Has no limit, for the patterns that a hub gathers from the islands behind it. */
+  public static Choice gathered(Collection<ZonePattern> chosen) {
+    return new Choice(chosen, Integer.MAX_VALUE);
+  }
+
+  private Choice(Collection<ZonePattern> chosen, int limit) {
     List<ZonePattern> sorted =
         chosen.stream().distinct().sorted(Comparator.comparing(ZonePattern::name)).toList();
-    patterns = sorted.size() > MAX_PATTERNS ? List.of(ZonePattern.ALL) : sorted;
+    patterns = sorted.size() > limit ? List.of(ZonePattern.ALL) : sorted;
     for (ZonePattern pattern : patterns) {
       byBase.computeIfAbsent(pattern.base(), base -> new ArrayList<>()).add(pattern);
     }

@@ -314,12 +314,15 @@ public record Control(String origin, long session, Body body) {
     Packing.Gaps ids = new Packing.Gaps();
     switch (body) {
       case Open open -> {
-        write(table.u8(OPEN), open.patterns());
+        write(table.u8(OPEN), ManyPatterns.inBrief(open.patterns()));
         table.varint(open.epoch() + 1).varint(open.beat()).sized(open.root());
         writePositions(table, open.positions());
-        table.u8(open.more() ? 1 : 0);
+        ManyPatterns.append(table.u8(open.more() ? 1 : 0), open.patterns());
       }
-      case Widen widen -> write(table.u8(WIDEN), widen.patterns());
+      case Widen widen -> {
+        write(table.u8(WIDEN), ManyPatterns.inBrief(widen.patterns()));
+        ManyPatterns.append(table, widen.patterns());
+      }
       case Acknowledge acknowledge -> {
         table.u8(ACKNOWLEDGE).varint(acknowledge.zones().size());
         for (Progress zone : acknowledge.zones()) {
@@ -442,10 +445,19 @@ public record Control(String origin, long session, Body body) {
   private static Body body(ByteReader in) {
     Packing.Gaps ids = new Packing.Gaps();
     return switch (in.u8()) {
-      case OPEN ->
-          new Open(
-              patterns(in), in.varint() - 1, number(in), in.sized(), positions(in), in.u8() == 1);
-      case WIDEN -> new Widen(patterns(in));
+      case OPEN -> {
+        Open open =
+            new Open(
+                patterns(in), in.varint() - 1, number(in), in.sized(), positions(in), in.u8() == 1);
+        yield new Open(
+            ManyPatterns.read(open.patterns, in),
+            open.epoch,
+            open.beat,
+            open.root,
+            open.positions,
+            open.more);
+      }
+      case WIDEN -> new Widen(ManyPatterns.read(patterns(in), in));
       case ACKNOWLEDGE ->
           new Acknowledge(
               Packing.list(
