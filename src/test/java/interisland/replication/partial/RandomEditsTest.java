@@ -56,7 +56,7 @@ class RandomEditsTest {
     for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
       Run run = new Run(seed, folder, seed % 2 == 0);
       for (Island asker : run.askers) {
-        asker.partials.offerRoom(9000 + 100L * seed);
+        asker.partials.offerRoom(Room.ORIGIN_BYTES + 4904 + 100L * seed);
       }
       run.run();
     }

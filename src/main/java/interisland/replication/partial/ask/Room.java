@@ -18,7 +18,7 @@ public final class Room {
   public static final long ANY = Long.MAX_VALUE;
 
   /** What an {@link Origin} takes of the heap, with its streams and its zone list. */
-  static final int ORIGIN_BYTES = 10 << 10;
+  public static final int ORIGIN_BYTES = 10 << 10;
 
   /** An outstanding name and an open ticket each take this much in their logs' filters. */
   private static final int AWAITED_BYTES = 16;
@@ -121,7 +121,7 @@ public final class Room {
 
   /** Whether one more origin may be asked. They stay for good, so they get only half the room. */
   public boolean takesOrigin(Mark mark) {
-    return (origins.getAsInt() + 1L) * ORIGIN_BYTES <= mark.of(bytes) / 2;
+    return (long) origins.getAsInt() * ORIGIN_BYTES < mark.of(bytes) / 2;
   }
 
   /** Whether the memory has no room even for a ticket. */
