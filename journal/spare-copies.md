@@ -27,4 +27,4 @@ One compressed copy on the hub's disk, and up to 40 times that in history at the
 
 ## A check that was wrong
 
-Seeds 20001721 and 20002497 failed `HUB_GIVES_FIRST_COPY`. In both, the hub's disk had been full minutes before, so it was rightly keeping no copy. The pause stays, as a disk at its limit would otherwise fetch and drop every zone in a loop. `Conjunction` now lets that day pass first.
+Seeds 20001721 and 20002497 failed `HUB_GIVES_FIRST_COPY`. In both, the hub's disk had been full minutes before, so it was rightly keeping no copy. The pause stays, as a disk at its limit would otherwise fetch and drop every zone in a loop. `Conjunction` now lets that day pass first. The pause [now ends early](bugs/d14-no-spare-copy-for-a-day.md) where there is ample room.

@@ -35,7 +35,7 @@ final class Conjunction {
     Chain chain = trial.layout.workload.pick(chains);
     var subscribe = new FeedCommand.Subscribe(List.of(new ZonePattern(chain.zone.apex)));
     world.await(island(chain.hub).state().propose(subscribe));
-    // A hub keeps no spare copy for a day after its disk was nearly full.
+    // A hub keeps no spare copy for a day after its disk was nearly full a second time.
     world.sites().forEach(site -> trial.hosts(site).holders.collect(site.voters().getFirst()));
     world.run(50);
     world.skip(World.DAY);

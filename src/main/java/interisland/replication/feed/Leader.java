@@ -33,7 +33,6 @@ final class Leader {
   private static final int BEATS_A_BOUND = 4;
   private static final int SITES_A_SLOT = 16;
   private static final int SLOTS = 128;
-  private static final long ROOM_PAUSE_MS = 86_400_000;
 
   private final Context context;
   private final Supplier<Registry> registry;
@@ -46,7 +45,7 @@ final class Leader {
   private final Set<String> hurried = new HashSet<>();
   private final Set<FeedCommand> proposed = new HashSet<>();
   private boolean reloaded;
-  private long roomFrom;
+  private final RoomForCopies room = new RoomForCopies();
   volatile boolean papersApart;
   private volatile boolean keepsCopies = true;
 
@@ -133,17 +132,10 @@ final class Leader {
     keepsCopies = keep;
   }
 
-  /**
-   * Spare copies are the first to go from a disk that is nearly full, and do not return at once.
-   */
   private void leadSpareCopies(Feed feed) {
-    long now = context.replica().clock().now();
-    if (context.replica().log().diskNearlyFull()) {
-      roomFrom = now + ROOM_PAUSE_MS;
-    }
     boolean keep =
-        keepsCopies
-            && (now >= roomFrom || roomFrom - now > ROOM_PAUSE_MS)
+        room.check(context.replica().log(), context.replica().clock().now())
+            && keepsCopies
             && !feed.wanted.patterns().isEmpty()
             && registry.get().topology().isHubFor(feed.origin);
     if (keep != feed.reports.keepsSpareCopies()) {

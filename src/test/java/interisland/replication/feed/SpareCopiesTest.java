@@ -42,6 +42,34 @@ class SpareCopiesTest {
   }
 
   @Test
+  void copiesReturnAsSoonAsADiskThatWasFullHasAmpleRoom() {
+    start();
+    fillHubForAWhile();
+
+    roverGetsTheZoneInACut();
+  }
+
+  @Test
+  void aDiskThatFillsAgainFetchesNoCopyThatDay() {
+    start();
+    earth.add("earth", 5000);
+    sea.awaitEqual("earth", earth, hub);
+    long first = fillHubForAWhile();
+
+    assertThat(fillHubForAWhile()).isLessThan(first / 2);
+  }
+
+  /** Returns how many bytes the hub has had from Earth meanwhile. */
+  private long fillHubForAWhile() {
+    long before = sea.bytes("earth", "hub");
+    hub.replica.diskNearlyFull = true;
+    sea.run(20_000);
+    hub.replica.diskNearlyFull = false;
+    sea.run(120_000);
+    return sea.bytes("earth", "hub") - before;
+  }
+
+  @Test
   void aHubThatKeptNoneAsksOnceForAnIdleZone() {
     earth = sea.found("earth");
     hub = sea.found("hub", "earth.");
