@@ -61,4 +61,8 @@ An AXFR at every check was built, in the commit "Compare a followed zone whole a
 
 An independent check, by reading, found that only the leader remembers that a comparison is owed. If it changes between a NOTIFY and the timed check, the comparison waits for a later check or the periodic one. The debt now goes into the log with the next report, within a second, and the next whole copy ends it.
 
-`SilentRestoreTest` is the expected failure for a primary that stops at our serial and sends no NOTIFY (W3).
+## A NOTIFY without a change
+
+A primary that restarts sends NOTIFY. So one that brings no change, over a minute after the last change, now has the zone compared whole even if the last step is the same. That is done at most hourly. `soIsOneWhoseLastStepIsTheSameInBothLives` passes. A step that cannot be compared [no longer waits](../trusting-a-primarys-ixfr.md) for a later check.
+
+Two cases are left, each with an expected failure: the primary passes our serial after the same last step (`ChangedSourceTest`), or it stops at our serial and sends no NOTIFY (`SilentRestoreTest`). In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.

@@ -121,8 +121,7 @@ class ChangedSourceTest {
   void aPrimaryThatWentBackUnseenIsFoundOutWithinTheBound() {
     String later = "later.earth. 60 IN A 10.0.0.3";
     Rig unseen = new Rig();
-    unseen.serve("earth.", 4, "old.earth. 60 IN A 10.0.0.1");
-    unseen.follow("earth.", false);
+    Stepped.follow(unseen, 4, "old.earth. 60 IN A 10.0.0.1");
     unseen.serve("earth.", 5, "new.earth. 60 IN A 10.0.0.2", later);
     unseen.transfers.put(Type.IXFR, Rig.records(5, 4, 5, later, 5));
     unseen.notifyOf("earth.");
@@ -291,6 +290,7 @@ class ChangedSourceTest {
   @ValueSource(strings = {"the same", "respelt", "whole", "merged", "worded otherwise"})
   void aSoundPrimaryIsCopiedAtMostOnceForItsLastStep(String reply) {
     step(5, 4, 5, LATER, 5);
+    rig.dialer.requests.clear();
     switch (reply) {
       case "respelt" -> retell(5, 4, OLD, 5, OLD.replace(" 60 ", " 30 "), LATER, 5);
       case "whole" -> retell(5, OLD, LATER, 5);
@@ -302,7 +302,7 @@ class ChangedSourceTest {
       rig.notifyOf("earth.");
     }
     assertThat(rig.dialer.count(Type.AXFR))
-        .isEqualTo(List.of("the same", "respelt").contains(reply) ? 1 : 2);
+        .isEqualTo(List.of("whole", "merged").contains(reply) ? 1 : 0);
     assertThat(rig.alarms()).isEmpty();
 
     long asked = rig.dialer.count(Type.IXFR);
@@ -311,33 +311,95 @@ class ChangedSourceTest {
   }
 
   @Test
+  void withoutALastStepAnotherHistorysIxfrIsNotPutOnOurRecords() {
+    rig.transfers.put(Type.IXFR, records(5, 4, 5, LATER, 5));
+    publish(5, NEW, LATER);
+    assertThat(hosts()).containsExactly("later.earth.", "new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhileThePrimaryIsTooBusyForACopy() {
+    rig.transfers.put(Type.IXFR, records(5, 4, 5, LATER, 5));
+    rig.dialer.script =
+        request ->
+            request.getQuestion().getType() == Type.AXFR
+                ? List.of(ScriptedDialer.reply(request, Rcode.SERVFAIL, List.of()))
+                : rig.answer(request);
+    publish(5, NEW, LATER);
+    assertThat(rig.serial()).isEqualTo(4);
+
+    rig.dialer.script = rig::answer;
+    rig.scheduler.runFor(10_000);
+    assertThat(hosts()).containsExactly("later.earth.", "new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhenAComparisonIsDue() {
+    step(5, 4, 5, LATER, 5);
+    retell(7, 4, 5, NEW, 5, 6, 6, OLD, 7, 7);
+    rig.transfers.put(Type.IXFR, records(7, 5, 6, 6, OLD, 7, 7));
+    rig.serve("earth.", 7, NEW);
+    rig.skippedMs += Rig.BOUND_MS;
+    rig.scheduler.runFor(3000);
+    assertThat(hosts()).containsExactly("new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
   void aPrimaryThatWentBackIsFoundOutThoughNoStepIsHeld() {
     publish(4, NEW);
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneThatHasLostTheStepIsFoundOutAtItsNextTimedCheck(boolean restarts, @TempDir Path folder) {
+  @Test
+  void oneThatHasLostTheStepIsFoundOutAtItsNextChange() {
     step(5, 4, 5, LATER, 5);
-    rig.scheduler.runFor(2 * Rig.BOUND_MS);
     retell(6, NEW, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, OLD, 6, 6));
     publish(6, NEW);
-    if (restarts) {
-      rig.scheduler.runFor(2000);
-      rig.replica.restart(folder);
-    }
+    assertThat(hosts()).containsExactly("new.earth.");
+    assertThat(rig.alarms()).isEmpty();
+  }
+
+  @Test
+  void aComparisonThatIsOwedOutlastsARestart(@TempDir Path folder) {
+    rig.order(new OwnZoneCommand.SetBound(EARTH, 100 * Rig.BOUND_MS));
+    publish(4, NEW);
+    assertThat(rig.upstream.isUnverified(EARTH)).isTrue();
+    rig.replica.restart(folder);
+    rig.scheduler.runFor(Rig.BOUND_MS + Rig.REFRESH_MS);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+  }
+
+  @Test
+  void soIsOneWhoseLastStepIsTheSameInBothLives() {
+    step(5, 4, 5, LATER, 5);
     rig.scheduler.runFor(Rig.REFRESH_MS);
+    publish(5, NEW, LATER);
     assertThat(rig.alarms()).containsExactly("primary-behind");
   }
 
   @Test
   @KnownBug("primary-back-between-checks")
-  void soIsOneWhoseLastStepIsTheSameInBothLives() {
+  void soIsOneThatPassesOurSerialAfterTheSameLastStep() {
     step(5, 4, 5, LATER, 5);
-    rig.scheduler.runFor(Rig.REFRESH_MS);
-    publish(5, NEW, LATER);
-    assertThat(rig.alarms()).as("primary-back-between-checks").containsExactly("primary-behind");
+    retell(6, 4, 5, LATER, 5, 6, 6);
+    rig.transfers.put(Type.IXFR, records(6, 5, 6, 6));
+    publish(6, NEW, LATER);
+    assertThat(hosts())
+        .as("primary-back-between-checks")
+        .containsExactly("later.earth.", "new.earth.");
+  }
+
+  @Test
+  void anAddressThatLaggedMayFoldTheCaseOfNames() {
+    String pointer = "_ipp._tcp.earth. 60 IN PTR %s._ipp._tcp.earth.";
+    publish(5, pointer.formatted("Office"));
+    publish(4, OLD);
+    assertThat(rig.alarms()).containsExactly("primary-behind");
+    publish(5, pointer.formatted("office"));
+    assertThat(rig.alarms()).isEmpty();
   }
 }
