@@ -6,6 +6,8 @@
 
 **Cause.** The first reply drops the name from the zone above, and brings it in the new zone. The list has overtaken that reply and no longer has the new zone, so only the drop is taken.
 
+Likewise, if an apex is removed and added again before an island has heard, its replica is emptied. The former zone goes with the first seal of another serial, which may have only some of the names.
+
 **Why it is open.** The discarded verdicts could become a former zone. But the apex may have one already, from an earlier zone with another serial, and a hidden zone must not gain names. No such mend was built.
 
 **Test.** `WantedNamesTest.aNameStaysThoughASplitIsUndoneBeforeItsReplyHasCome` is expected to fail. `Resolving` does not judge an island that is two changes behind.

@@ -78,7 +78,7 @@ public interface ZoneEditor {
   /**
    * If the apex has a partial replica that shows names, makes that its {@linkplain Zones#former
    * former} zone, and leaves an empty one in its place. A former zone goes as soon as its apex
-   * shows another, so that no serial goes back.
+   * shows another version, so that no serial goes back.
    */
   void makeFormer(Name apex);
 

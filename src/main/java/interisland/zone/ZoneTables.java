@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -232,8 +233,16 @@ public final class ZoneTables implements ZoneEditor {
     remove(new Slot(apex, true));
   }
 
+  /** A replica that is being filled again at the very same version takes no serial back. */
   private void supersede(Name apex) {
-    if (requireNonNull(held.get(Slot.of(apex))).isShown()) {
+    Held former = held.get(new Slot(apex, true));
+    Held zone = requireNonNull(held.get(Slot.of(apex)));
+    if (former != null
+        && zone.isShown()
+        && (zone.contents.summary().whole()
+            || !Objects.equals(zone.soa, former.soa)
+            || zone.head.epoch() != former.head.epoch()
+            || zone.head.sequence() != former.head.sequence())) {
       removeFormer(apex);
     }
   }

@@ -59,8 +59,11 @@ class FormerZonesTest {
     tables.setConfirmedAt(ZoneInfo.replySource("earth"), 900);
     assertThat(tables.snapshot().ageMs(tables.snapshot().former(APEX), 1000)).isEqualTo(900);
 
-    tables.withhold(APEX, Behind.FEED, true);
     tables.advance(APEX, SOA, HEAD);
+    assertThat(tables.snapshot().formers()).as("beside the same version").hasSize(1);
+
+    tables.withhold(APEX, Behind.FEED, true);
+    tables.advance(APEX, SOA, new Head(1, 3, new byte[0], new byte[0]));
     assertThat(tables.snapshot().formers()).hasSize(1);
     tables.withhold(APEX, Behind.FEED, false);
     assertThat(tables.snapshot().formers()).isEmpty();
