@@ -9,7 +9,7 @@
 | a split, or a resolver added below another | the live zone above, for names with records of their own | Its serial goes on rising. A frozen copy of it would show a client an older serial than it has seen. |
 | a zone removed, or replaced by a copy that is behind | the apex's *former* zone, which is the old replica, frozen | The list of zones overtakes the replies, so no order of sending at the origin can help. |
 
-A former zone goes as soon as its apex shows another version, and after a restore. At first any version ended it. Seed 17 showed that a late list can empty a replica, which is then filled again in parts at the same serial. Otherwise it loses each name once the successor is there, or the name is refused, dropped or unused.
+A former zone goes as soon as its apex shows another version, and after a restore. At first any version ended it. Seed 17 showed that a late list can empty a replica, which is then filled again in parts at the same serial. Otherwise it loses each name once the successor is there, or once the name is neither held, wished for nor on its way.
 
 At a resolver's island, `Rehoming` moves the names 500 at a time, with their rank and records. A denial moves only if the resolver's address is the same.
 

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import org.xbill.DNS.Type;
 
 /**
  * Empties the {@linkplain Zones#former former} replicas. A name leaves one once its new zone
@@ -27,6 +28,7 @@ final class FormerNames {
   private static final long PAUSE_NANOS = 500_000_000;
 
   private final StateContext replica;
+  private final Partials partials;
   private final Expiry expiry;
   private final Wishes wishes;
   private final Queue<Name> apexes = new ArrayDeque<>();
@@ -35,8 +37,9 @@ final class FormerNames {
   private long begunAt;
   private boolean inFlight;
 
-  FormerNames(StateContext replica, Expiry expiry, Wishes wishes) {
+  FormerNames(StateContext replica, Partials partials, Expiry expiry, Wishes wishes) {
     this.replica = replica;
+    this.partials = partials;
     this.expiry = expiry;
     this.wishes = wishes;
     begunAt = replica.loop().nanos();
@@ -103,8 +106,7 @@ final class FormerNames {
           ? Optional.of(() -> expiry.lost(held))
           : Optional.empty();
     }
-    return wishes.get(name) == null || wishes.tries(name) == Wishes.MAX_TRIES
-        ? Optional.of(drop)
-        : Optional.empty();
+    boolean wished = wishes.get(name) != null && wishes.tries(name) < Wishes.MAX_TRIES;
+    return wished || partials.isComing(name, Type.A) ? Optional.empty() : Optional.of(drop);
   }
 }
