@@ -365,6 +365,12 @@ public final class Call implements AutoCloseable {
     refused = Optional.of(refusal);
     if (LastChanges.wasOvertaken(refusal)) {
       setHeader(Stamps.OVERTAKEN, "true");
+      if (header(Stamps.HEADER) == null) {
+        // A client that knows no stamps takes a conflict to be final. The delay may be our own.
+        reply.refuse(
+            new Refusal(Refusal.Reason.UNAVAILABLE, String.valueOf(refusal.getMessage())), details);
+        return;
+      }
     }
     reply.refuse(refusal, details);
   }

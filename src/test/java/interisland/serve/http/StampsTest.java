@@ -60,7 +60,9 @@ class StampsTest {
 
   @Test
   void norOneWithoutAStampThatStallsInItsBodyOrBeforeItsHead() throws IOException {
-    assertThat(send("", () -> {}, ADD, () -> stall(DELETE), ADD)).contains(Stamps.OVERTAKEN);
+    assertThat(send("", () -> {}, ADD, () -> stall(DELETE), ADD))
+        .startsWith("HTTP/1.1 503")
+        .contains(Stamps.OVERTAKEN);
     try (Socket socket = connect()) {
       stall(DELETE);
       socket.getOutputStream().write((head("", ADD.length()) + ADD).getBytes(UTF_8));
