@@ -11,3 +11,5 @@ Script: `busy_primary_makes_island_skip_serials`. Found by the independent check
 **Cost.** Such a zone waits about four minutes, once for each leader. A primary that gives AXFRs and turns away every IXFR for that long still has serials skipped.
 
 **Tests.** `EverySerialTest.whenABusyPrimaryTurnsIxfrsAwayForAMinute` and the one after it.
+
+**What the independent check found.** Patience counted checks, and each NOTIFY makes one, so it could last 8 s (`notifies_use_up_patience`). It now also lasts two minutes. `PatienceTest` shows it.

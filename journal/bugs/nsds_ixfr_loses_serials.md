@@ -11,3 +11,5 @@ Found by the independent check of other DNS servers, with `nsds_ixfr_loses_seria
 **Left.** The sum follows the first 50,000 edited records, and takes a repeat of a later one for a gain. A zone that moves is begun by undoing the IXFR, where a repeated addition cannot be told from a real one. Its new island then begins with the whole copy.
 
 **Test.** `EverySerialTest.whenEachStepAddsARecordThatIsThere`.
+
+**What the independent check found.** Repeated additions filled the table of 50,000 edited records, and later ones counted again (`nsds_repeats_past_50000_lose_serials`). They no longer enter it. Past 50,000 real edits in one IXFR the bug stays.

@@ -23,12 +23,6 @@ public final class Admission {
   private static final int RESINFO = Rdata.type("RESINFO");
   private static final String HASHED_LABEL = "([0-9a-v]{8}){1,7}\\..*";
 
-  /** NSD holds this many fields of a record. */
-  private static final int MAX_FIELDS = 64;
-
-  /** BIND's default for {@code max-types-per-name}. */
-  private static final int MAX_SETS = 100;
-
   private Admission() {}
 
   /** Refuses a record that is wrong by itself, whatever its zone. */
@@ -58,14 +52,6 @@ public final class Admission {
           record.data()[0] == 1
               ? null
               : "has an NSEC3PARAM whose hash is not 1, the only one defined";
-      case Type.APL ->
-          prefixes(record.data()) > MAX_FIELDS
-              ? "has an APL record of over %d prefixes; split it".formatted(MAX_FIELDS)
-              : null;
-      case Type.SVCB, Type.HTTPS ->
-          parameters(record.data()) > MAX_FIELDS - 2
-              ? "has a record of over %d service parameters".formatted(MAX_FIELDS - 2)
-              : null;
       case Type.NS -> owner.isWildcard() ? "is a wildcard, which cannot be delegated" : null;
       case Type.DS -> owner.equals(apex) ? "is the apex; its DS belongs in the parent zone" : null;
       case Type.NSEC3 ->
@@ -76,23 +62,6 @@ public final class Admission {
               : "has an NSEC3 record, so it must be a hash just below the apex";
       default -> null;
     };
-  }
-
-  private static int prefixes(byte[] data) {
-    int count = 0;
-    for (int at = 0; at + 4 <= data.length; at += 4 + (data[at + 3] & 0x7f)) {
-      count++;
-    }
-    return count;
-  }
-
-  private static int parameters(byte[] data) {
-    int count = 0;
-    int first = 2 + Name.lengthAt(data, 2);
-    for (int at = first; at + 4 <= data.length; at += 4 + Wire.u16(data, at + 2)) {
-      count++;
-    }
-    return count;
   }
 
   /** Refuses a name's new records, each by itself or beside all that it is to own. */
@@ -119,22 +88,6 @@ public final class Admission {
         checkApart(owner, Type.CNAME, type, added, all);
       }
       checkSpellings(owner, added, all);
-      checkSets(apex, owner, added, all);
-    }
-  }
-
-  /** BIND counts the SOA, and the signatures of each type as a set of their own. */
-  private static void checkSets(Name apex, Name owner, List<Rr> added, List<Rr> all) {
-    int room = owner.equals(apex) ? MAX_SETS - 1 : MAX_SETS;
-    if (all.size() > room
-        && !added.isEmpty()
-        && all.stream()
-                .filter(record -> record.type() != Type.SOA)
-                .mapToInt(record -> covered(record) << 16 | record.type())
-                .distinct()
-                .count()
-            > room) {
-      throw refusal(owner, "has over %d types of record".formatted(MAX_SETS));
     }
   }
 
@@ -220,7 +173,7 @@ public final class Admission {
     }
   }
 
-  private static Refusal refusal(Name owner, String fault) {
+  static Refusal refusal(Name owner, String fault) {
     return Refusal.invalid(owner + " " + fault);
   }
 }

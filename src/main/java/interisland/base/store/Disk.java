@@ -131,7 +131,8 @@ public interface Disk {
 
   /**
    * Gives an empty file a mark that outlasts a change of its owner or mode. No copy has the mark,
-   * and writing a copy over the file, or emptying it again, ends it. Not every disk can.
+   * and writing a copy over the file, or emptying it again, ends it. A second hard link hides it.
+   * Not every disk can.
    */
   default void hallmark(Path file) {}
 

@@ -235,7 +235,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public boolean isHallmarked(Path file) {
     try {
-      return Files.size(file) == 0 && Allocation.of(file) >= HALLMARK_BYTES;
+      return Files.size(file) == 0
+          && Files.getAttribute(file, "unix:nlink").equals(1)
+          && Allocation.of(file) >= HALLMARK_BYTES;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -59,7 +59,7 @@ public record Stamp(long name, String identity) {
   public static void deleteAllBut(Disk disk, Path kept) {
     for (Path file : Folders.list(folder(disk))) {
       if (!file.equals(kept)) {
-        if (disk.isHallmarked(file)) {
+        if (Files.isRegularFile(file)) {
           empty(file);
         }
         Folders.delete(file);

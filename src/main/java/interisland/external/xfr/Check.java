@@ -215,7 +215,8 @@ final class Check {
               return audit(
                   held,
                   failure ->
-                      finding == Finding.UNKNOWN && offers.forCopies.waitsOut(apex, failure)
+                      finding == Finding.UNKNOWN
+                              && offers.forCopies.waitsOut(apex, failure, replica.loop().nanos())
                           ? CompletableFuture.failedFuture(failure)
                           : takeChanges(held));
             },
@@ -301,7 +302,9 @@ final class Check {
     if (forbidsCopy(failure)) {
       throw new CompletionException(Failures.cause(failure));
     }
-    if (!retried && !upstream.zones.maySkip(apex) && offers.forChanges.waitsOut(apex, failure)) {
+    if (!retried
+        && !upstream.zones.maySkip(apex)
+        && offers.forChanges.waitsOut(apex, failure, replica.loop().nanos())) {
       throw new Stuck(failure);
     }
   }

@@ -1,6 +1,7 @@
 package interisland.external.xfr;
 
 import interisland.dns.Name;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,13 +14,22 @@ final class Patience {
   /** Checks back off from a second, so this many take about four minutes. */
   static final int CHECKS = 8;
 
-  /** How many checks have waited since each zone last got such a transfer. */
-  private final Map<Name, Integer> waited = new HashMap<>();
+  /** Each NOTIFY makes a check, so a busy primary would use them up in seconds. */
+  static final Duration LEAST = Duration.ofMinutes(2);
+
+  /** The checks that have waited since a zone last got such a transfer. */
+  private record Wait(long sinceNanos, int checks) {}
+
+  private final Map<Name, Wait> waited = new HashMap<>();
 
   /** Whether a check is to end with this failure, and be tried again. */
-  synchronized boolean waitsOut(Name apex, Throwable failure) {
-    return DnsClient.mayPass(failure)
-        && waited.merge(apex, 1, (checks, _) -> Math.min(checks, CHECKS) + 1) <= CHECKS;
+  synchronized boolean waitsOut(Name apex, Throwable failure, long nanos) {
+    if (!DnsClient.mayPass(failure)) {
+      return false;
+    }
+    Wait wait = waited.getOrDefault(apex, new Wait(nanos, 0));
+    waited.put(apex, new Wait(wait.sinceNanos, Math.min(wait.checks + 1, CHECKS)));
+    return wait.checks < CHECKS || nanos - wait.sinceNanos < LEAST.toNanos();
   }
 
   /** The primary gave the transfer, or the zone is no longer followed. */

@@ -43,7 +43,7 @@ final class RepeatedAdditions {
     Boolean known = edited.get(hash);
     boolean full = edited.size() >= MAX_FOLLOWED;
     boolean repeated = added && (known != null ? known : !full && isOurs(record));
-    if (known != null || !full) {
+    if (!repeated && (known != null || !full)) {
       edited.put(hash, added);
     }
     return repeated ? 0 : added ? hash : -hash;

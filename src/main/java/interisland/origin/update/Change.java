@@ -8,6 +8,7 @@ import interisland.dns.Serials;
 import interisland.zone.Admission;
 import interisland.zone.LargeSets;
 import interisland.zone.NameRoom;
+import interisland.zone.SecondaryLimits;
 import interisland.zone.ZoneRules;
 import interisland.zone.journal.Draft;
 import java.util.ArrayList;
@@ -237,6 +238,7 @@ final class Change {
 
   private void admit(Name owner, Owned owned, List<Rr> added, Consumer<Name> namesBelowDname) {
     Admission.check(apex, owner, added, owned.records);
+    SecondaryLimits.check(apex, owner, added, owned.records);
     if (Admission.has(added, Type.DNAME) && (goesBySize(owner) || leavesNamesBelow(owner))) {
       namesBelowDname.accept(owner);
     }

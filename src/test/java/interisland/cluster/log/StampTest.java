@@ -48,6 +48,7 @@ class StampTest {
         "cp -a data copy; rm -r data; mv copy data",
         "cp -a data copy; cp -a copy/. data",
         "cp -rL data copy; cp -r copy/. data",
+        "cp -al data copy; mv data aside; mv copy data",
         "tar cf copy data; tar xf copy",
         "tar cf copy data; tar --overwrite -xf copy"
       })
