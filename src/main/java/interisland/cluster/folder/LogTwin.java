@@ -80,15 +80,18 @@ public final class LogTwin {
    * @throws UncheckedIOException if the first copy's have. Opening the folder again mends that
    */
   public void check(LogStore log, long covered) {
-    if (!log.store().isMirrored() || disk.holdsStore(first) == disk.holdsStore(folder)) {
+    if (!log.store().isMirrored()) {
       return;
     }
-    if (disk.holdsStore(folder)) {
+    // With the stamps gone too nothing could be opened again, and the node can still be backed up.
+    if (!disk.holdsStore(folder) && (disk.holdsStore(first) || log.stamp().exists(disk))) {
+      LOG.warn("files of {} have been deleted, so it is made again", folder);
+      log.store().endMirror();
+      make(log, covered);
+    }
+    if (!disk.holdsStore(first) && disk.holdsStore(folder)) {
       throw new UncheckedIOException(new IOException("files of " + first + " have been deleted"));
     }
-    LOG.warn("files of {} have been deleted, so it is made again", folder);
-    log.store().endMirror();
-    make(log, covered);
   }
 
   private void make(LogStore log, long covered) {

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,8 +110,11 @@ public final class RecordedOrders implements RouteGroup {
             describe(route, call), call.grant().holder(), call.client().getHostAddress(), node);
     LOG.info("order from {} at {}: {}", given.token(), given.from(), given.order());
     List<Name> zone = zoneOf(call);
+    List<Name> changed = call.parameter("dry_run").equals(Optional.of("true")) ? List.of() : zone;
     CompletableFuture<Object> noted =
-        island.state().propose(new OrderCommand.Begun(given, changes.lease(delays.sender()), zone));
+        island
+            .state()
+            .propose(new OrderCommand.Begun(given, changes.lease(delays.sender()), changed));
     String outcome = "unknown: the call broke off";
     try {
       call.checkThroughBody(() -> delays.requireNotOvertaken(zone, List.of(), delays.now()));

@@ -230,6 +230,7 @@ public final class KeyedExchange implements SignedRequests {
     Grant grant = request.grantFor(Right.UPDATE);
     Replies replies = request.replies();
     TSIGRecord signature = request.message().getTSIG();
+    boolean isFirst = !connections.containsKey(replies);
     long connection =
         replies.streams()
             ? connections.computeIfAbsent(replies, _ -> random.nextLong())
@@ -238,7 +239,7 @@ public final class KeyedExchange implements SignedRequests {
         new Updater.Arrival(
             replies.client(),
             connection,
-            ageMs(signature, replies),
+            ageMs(signature, replies, isFirst),
             Editor.of(grant, replies.client()));
     return updater
         .update(
@@ -253,11 +254,15 @@ public final class KeyedExchange implements SignedRequests {
         .thenCompose(sent -> sent);
   }
 
-  /** A fast clock may be further ahead than is known, so its connection is asked too. */
-  private long ageMs(TSIGRecord signature, Replies replies) {
+  /**
+   * A fast clock may be further ahead than is known, and a stall may hide the lead of one that has
+   * not written yet. So their connections are asked too.
+   */
+  private long ageMs(TSIGRecord signature, Replies replies, boolean isFirst) {
     long lagMs = clock.millis() - signature.getTimeSigned().toEpochMilli();
     long leadMs = leads.leadMs(replies.client(), lagMs, loop.nanos());
-    return Math.max(lagMs + leadMs, lagMs < -ClockLeads.LEAST_MS ? replies.silenceMs() : 0);
+    return Math.max(
+        lagMs + leadMs, isFirst || lagMs < -ClockLeads.LEAST_MS ? replies.silenceMs() : 0);
   }
 
   private static void requireStillAllowed(KeyedRequest request, Grant judgedBy) {

@@ -36,6 +36,7 @@ public final class LastChanges {
   private static final int NAME = 2;
   private static final int ALL_NAMES = 3;
   private static final int BULK = 4;
+  private static final int MANY_ZONES = 5;
 
   /** Twice the usual fudge of a signature, in the clocks' tolerances of 30 s. */
   private static final int GENERATION_TOLERANCES = 20;
@@ -56,6 +57,7 @@ public final class LastChanges {
 
   private record Subject(int kind, Name name) {
     static final Subject ORDERS = new Subject(ORDER, Name.ROOT);
+    static final Subject ANY_ZONE = new Subject(MANY_ZONES, Name.ROOT);
     static final Subject BULKS = new Subject(BULK, Name.ROOT);
   }
 
@@ -133,19 +135,23 @@ public final class LastChanges {
         : lease;
   }
 
-  /** Whether another has given an order, or updated one of these zones, past a call's lease. */
+  /**
+   * Whether another has changed one of these zones past a call's lease. Any order counts too if the
+   * call names no zone, or has a stamp and so can show that its client waits.
+   */
   public boolean isOvertaken(Lease given, Collection<Name> zones) {
     Lease lease = judged(given);
     Head now = current();
     return now.latest.isPast(lease)
         && (now.forgotten.isPast(lease)
-            || isPast(Subject.ORDERS, lease)
+            || ((lease.stamped() || zones.isEmpty()) && isPast(Subject.ORDERS, lease))
+            || isPast(Subject.ANY_ZONE, lease)
             || zones.stream().anyMatch(zone -> isPast(new Subject(ZONE, zone), lease)));
   }
 
   /** Refuses a call that {@link #isOvertaken(Lease, Collection) is overtaken}. */
   public void requireInTime(Lease lease, Collection<Name> zones) {
-    if (isOvertaken(lease, zones)) {
+    if (isOvertaken(lease.stamped() && hasEnded(lease) ? lease.withoutGrace() : lease, zones)) {
       throw overtaken();
     }
   }
@@ -215,7 +221,10 @@ public final class LastChanges {
   /** Notes an order, which may change any name of the zones that it names. */
   public void ordered(Lease lease, Collection<Name> zones) {
     note(Subject.ORDERS, lease);
-    zones.forEach(zone -> put(new Subject(ALL_NAMES, zone), lease, false));
+    for (Name zone : zones) {
+      note(new Subject(ZONE, zone), lease);
+      put(new Subject(ALL_NAMES, zone), lease, false);
+    }
   }
 
   /** Notes a small update. */
@@ -225,7 +234,7 @@ public final class LastChanges {
   }
 
   /**
-   * Notes a large update, or with no zones a piece of one. One of many zones counts as an order.
+   * Notes a large update, or with no zones a piece of one. One of many zones counts for all.
    *
    * @param age how long ago it reached its gateway. Its names are dated then, since updates that
    *     came later have waited for it, and it cannot be what their clients did next.
@@ -233,7 +242,7 @@ public final class LastChanges {
   void updatedInBulk(Lease lease, Collection<Name> zones, Collection<Name> names, long age) {
     Mark now = advance(lease);
     if (zones.size() > FEW_ZONES) {
-      note(Subject.ORDERS, lease);
+      note(Subject.ANY_ZONE, lease);
     } else {
       zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,9 +67,10 @@ final class InboxHolds {
       return true;
     }
 
-    void finish() {
+    /** The wait ends when a page has the entry that it is for. Others may be another reader's. */
+    void finish(LongStream entries) {
       synchronized (timers) {
-        if (!anyMissing) {
+        if (!anyMissing && timer != null && entries.anyMatch(seq -> seq == timer.through)) {
           timers.remove(inbox);
         } else if (!timerRuns && lastUntimed > 0) {
           timers.putLast(inbox, new Timer(nanos, released(), lastUntimed));

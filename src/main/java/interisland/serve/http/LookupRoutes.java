@@ -223,7 +223,7 @@ public final class LookupRoutes implements RouteGroup {
         call.release(call.held() - charged); // for an entry that is left out
       }
     }
-    waits.finish();
+    waits.finish(collected.slips().stream().mapToLong(TicketReader.Slip::seq));
     return new Page(body, answers.isEmpty() ? held : null);
   }
 

@@ -56,6 +56,20 @@ class LogTwinTest {
   }
 
   @Test
+  void soAreBoth() {
+    SimulatedIsland island = new SimulatedIsland(1, 1);
+    Node node = island.leader();
+    Folders.delete(log(node));
+    Folders.delete(twin(node).folder());
+    island.write(node, 1);
+    island.run(20_000);
+    island.write(island.leader(), 3);
+    node.kill();
+    node.start();
+    island.assertConverges();
+  }
+
+  @Test
   void aLogThatLostItsEndWithinOneStampLosesToItsTwin() {
     SimulatedIsland island = new SimulatedIsland(1, 1);
     Node node = island.leader();

@@ -394,6 +394,19 @@ class ResentUpdateTest {
     assertThat(send(moveAt(skewS, 3), new Client())).as("on a new connection").isZero();
   }
 
+  @Test
+  void aStallThatHidesAClocksLeadIsSeenOnItsConnection() throws IOException {
+    Client stalled = new Client();
+    byte[] held = moveAt(5, 1);
+    pass(3);
+    deleteByHttp(OTHER);
+    pass(2);
+    stalled.silenceMs = 5000;
+
+    assertThat(send(held, stalled)).isEqualTo(Rcode.SERVFAIL);
+    assertThat(printer()).isEmpty();
+  }
+
   /** As a DHCP server on the gateway's machine does, after an operator has deleted its record. */
   @Test
   void aTimelyDatagramFollowsItsHostsChangeByHttp() throws IOException {

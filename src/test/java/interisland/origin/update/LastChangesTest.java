@@ -169,6 +169,30 @@ class LastChangesTest {
   }
 
   @Test
+  void anOrderThatOutlastedItsStampGetsNoGrace() {
+    byte[] enclosed = replica.state.enclose(requests(ADD, Lease.NONE));
+    var ofDeadClient = new OrderCommand.First(lease(), List.of(APEX), enclosed);
+    now += 500;
+    update(DELETE, lease());
+    now += 8000;
+
+    assertThatThrownBy(() -> propose(ofDeadClient)).hasMessageContaining("held up");
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void anOrderWithoutAStampIsOvertakenOnlyInItsOwnZone() {
+    now += 3000;
+    var load = new OrderCommand.Given("zones/load", "ops", "::1", "earth-1");
+    propose(new OrderCommand.Begun(load, lease(), List.of(Name.of("other."))));
+    assertThat(changes.isOvertaken(unstamped(3000), List.of(APEX))).isFalse();
+    assertThat(changes.isOvertaken(unstamped(3000), List.of())).isTrue();
+    propose(new OrderCommand.Begun(load, lease(), List.of(APEX)));
+
+    assertThat(changes.isOvertaken(unstamped(3000), List.of(APEX))).isTrue();
+  }
+
+  @Test
   void oldRowsGoAndWhatIsOlderStillIsRefused() {
     Lease late = lease();
     now += 2100;

@@ -26,8 +26,18 @@ class InboxHoldsTest {
             .filter(seq -> page.holds(seq, Expectation.SILENT, 0))
             .boxed()
             .toList();
-    page.finish();
+    page.finish(LongStream.rangeClosed(1, 1000));
     return held;
+  }
+
+  @Test
+  void aReaderFurtherOnDoesNotStartTheWaitAgain() {
+    assertThat(held(0, 0, 1)).containsExactly(1L);
+    holds
+        .read(new Requester(InetAddress.getLoopbackAddress(), "inbox 0"), 1)
+        .finish(LongStream.of(2));
+
+    assertThat(held(0, LIMIT, 1)).isEmpty();
   }
 
   @Test
