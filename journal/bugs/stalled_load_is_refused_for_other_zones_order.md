@@ -10,4 +10,4 @@ Scripts: `stalled_load_is_refused_for_other_zones_order` and `dry_run_refuses_sl
 
 **Cost.** One more row for each order. An order that is refused still counts as a change of its zone.
 
-**Tests.** `LastChangesTest.anOrderWithoutAStampIsOvertakenOnlyInItsOwnZone`, and `RecordedOrdersTest` for the dry run.
+**Test.** `LastChangesTest.anOrderWithoutAStampIsOvertakenOnlyInItsOwnZone`. The dry run has only its script.

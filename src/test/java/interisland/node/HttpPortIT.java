@@ -97,14 +97,18 @@ class HttpPortIT {
                 "--parallel-max",
                 100,
                 "-w",
-                "%{stderr}%{http_code} ",
+                "%{stderr}%{http_code}%header{Interisland-Overtaken} ",
                 "-H",
                 "Authorization: Bearer " + token(),
                 "--data-binary",
                 "@" + body,
                 url + "?n=[1-100]")
             .err();
-    assertThat(codes.strip().split(" ")).hasSize(100).containsOnly("200", "429");
+    // All change the same names, so one that stalls for 2 s is overtaken by the others.
+    assertThat(codes.strip().split(" "))
+        .hasSize(100)
+        .contains("200", "429")
+        .isSubsetOf("200", "429", "503true");
     assertThat(site.call(NODE, token(), "POST", "/v1/updates", "--data-binary", "@" + body).out())
         .contains("\"applied\":70");
   }
