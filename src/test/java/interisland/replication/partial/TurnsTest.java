@@ -77,6 +77,22 @@ class TurnsTest {
   }
 
   @Test
+  void aNameWhoseChangeOvertakesItsLateVerdictIsNotRequestedAgain() {
+    world.network.bulkDelayMs = 20_000;
+    world.link(true);
+    world.scheduler.runFor(25_000);
+    assertThat(isHeld("junk4000")).isFalse();
+
+    earth.edit("earth.", "+*.earth. 60 IN A 192.0.2.2");
+    world.scheduler.runFor(100_000);
+
+    assertThat(mars.records("junk4000.earth")).hasSize(2);
+    assertThat(mars.partials.names()).isEqualTo(JUNK).isEqualTo(mars.zone("earth.").size());
+    assertThat(mars.partials.requestsSent()).isEqualTo(JUNK);
+    assertThat(mars.replica.state.alarms().active()).isEmpty();
+  }
+
+  @Test
   void aLateVerdictThatIsDiscardedPassesForNoDamage() {
     Name name = Name.of("kept.earth");
     world.link(true);

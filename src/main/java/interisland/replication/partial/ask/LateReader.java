@@ -118,6 +118,7 @@ record LateReader(
     long heard = origin.source.state.times.doubts(reply, replica.time()) ? 0 : reply.heard();
     List<HeldName> taken = new ArrayList<>();
     List<HeldName> spoilt = new ArrayList<>();
+    Set<HeldName> overtaken = new HashSet<>();
     for (ReplySection section : reply.sections()) {
       Name apex = section.apex();
       Zone zone = replica.zones().snapshot().get(apex);
@@ -143,11 +144,13 @@ record LateReader(
         if (confirms && early.confirmLate(origin, apex, name)) {
           continue;
         }
-        boolean right =
-            shown
-                && item.verdict() != null
-                && wanted.sentAt() <= heard
-                && requireNonNull(zone).verdict(name) == null;
+        if (shown && requireNonNull(zone).verdict(name) != null) {
+          // A change has brought a later verdict, which is the one that the source counts.
+          overtaken.add(new HeldName(apex, name));
+          spoilt.add(new HeldName(apex, name));
+          continue;
+        }
+        boolean right = shown && item.verdict() != null && wanted.sentAt() <= heard;
         if (right && room.admit(item).verdict() == null) {
           continue;
         }
@@ -170,7 +173,9 @@ record LateReader(
     for (HeldName held : spoilt) {
       origin.settle(held.name());
       listener.arrived(held.name(), Arrival.OTHER);
-      askAgain(origin, held);
+      if (!overtaken.contains(held)) {
+        askAgain(origin, held);
+      }
     }
   }
 
