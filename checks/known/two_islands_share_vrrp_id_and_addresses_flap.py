@@ -7,6 +7,7 @@ Right: Each address stays with one gateway; or the manual or `init` says that th
 Cause (by reading): Keepalived.instance numbers the routers from the constant FIRST_ROUTER.
 With --control the second island's ID is edited.
 Needs root and keepalived. Run from the root of a checkout. Exits 1 while the fault is there."""
+import glob
 from core_rig import *
 
 tools("keepalived")

@@ -13,3 +13,5 @@ Script: `busy_primary_makes_island_skip_serials`. Found by the independent check
 **Tests.** `EverySerialTest.whenABusyPrimaryTurnsIxfrsAwayForAMinute` and the one after it.
 
 **What the independent check found.** Patience counted checks, and each NOTIFY makes one, so it could last 8 s (`notifies_use_up_patience`). It now also lasts two minutes. `PatienceTest` shows it.
+
+**Open.** The script of that gap, now `notifies_lengthen_the_wait_for_a_busy_primary`, still fails, but skips nothing. Each failed check doubles the wait, so after a burst of NOTIFYs the zone waits for the next one, or for the SOA's retry interval. The plan is to cap `Agenda`'s wait by the time since the first failure.

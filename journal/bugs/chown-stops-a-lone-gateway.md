@@ -12,7 +12,7 @@ H7, from the known issues. After `chown -R` or `chmod -R` a gateway raised `untr
 | Accept a new time of change if the owner or mode differs too. | Scripts and containers repeat `chown` with the same owner. |
 | Make the stamp a symbolic link, which `cp` must replace. | Tools that follow links fail on it, or write through it. |
 
-**What the independent check found.** A copy of hard links passed after `restore --replace`, which sets the stamps aside as they are (`hard_linked_copy_passes_after_restore`). A stamp with a second link now counts only by its time of change. Once the original has been deleted by hand, such a copy still passes, like a folder that was moved aside and back.
+**What the independent check found.** A copy of hard links passed after `restore --replace`, which deleted the stamps without emptying them (`hard_linked_copy_passes_after_restore`). A first mend let a stamp with a second link count only by its time of change. Its test passed and the script did not, as the other link was gone by then. `Replacement` now empties the stamps too (`ReplacedStampTest`). If the original is deleted by hand, such a copy still passes, like a folder that was moved aside and back.
 
 **Cost.** One `fallocate` for each stamp, about once a second under writes. On a file system without that call the bug stays.
 

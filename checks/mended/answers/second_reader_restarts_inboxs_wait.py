@@ -6,6 +6,7 @@ Promises: T26, B17.
 Cause: InboxHolds.Page.finish removes the inbox's timer after any page that lacks no name, even an empty one at another place.
 With --control the first program does not poll. With --real the clock is left alone.
 Run from the root of a checkout. Exits 1 while the fault is there."""
+import glob
 import sys
 from fleet_rig import *
 

@@ -13,6 +13,7 @@ import interisland.external.xfr.ScriptedDialer;
 import interisland.external.xfr.Server;
 import interisland.node.config.Scenario;
 import interisland.node.gateway.Island;
+import interisland.ticket.TicketCommand;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
@@ -89,6 +90,18 @@ class ChangedZonesTest {
             NAMES.stream()
                 .allMatch(
                     name -> lookUp("rover", name).records().toString().contains("192.0.2.2")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"+., +com.", "+. +com., -com."})
+  void theyAreNotCountedTwiceAgainstALimit(String before, String change) {
+    give(before);
+    preload();
+    order("rover", new TicketCommand.SetNameLimit(NAMES.size() * 3L / 2));
+
+    give(change);
+
+    watch(2 * MINUTE);
   }
 
   @Test

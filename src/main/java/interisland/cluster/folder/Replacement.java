@@ -3,6 +3,7 @@ package interisland.cluster.folder;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.cluster.log.SideJournal;
+import interisland.cluster.log.Stamp;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,6 +106,9 @@ final class Replacement {
         if (!Folders.list(part).isEmpty() && parts.contains(part)) {
           Folders.move(part, within(Folders.create(aside), part));
           disk.sync(aside);
+        }
+        if (part.equals(Stamp.folder(disk))) {
+          Stamp.deleteAllBut(disk, part);
         }
         Folders.delete(part);
         Folders.move(within(next, part), part);

@@ -155,10 +155,7 @@ public final class UpdateRoutes implements RouteGroup {
 
     private void handOver() {
       Sender.Heard read = delays.now();
-      long from = System.nanoTime();
       awaitSaved();
-      // The close of a client that left meanwhile waits behind the rest of its body.
-      call.stalls().read(from, System.nanoTime(), 0);
       if (!batch.isEmpty()) {
         // Lines may have waited here since before their token was revoked, or their client left.
         faultLine = batchLines.getFirst();

@@ -84,8 +84,9 @@ class DiskFaultTest {
 
   @Test
   void aMajorityWhoseReadsFailTogetherComesBackEachTime() {
-    for (int time = 0; time < 2; time++) {
-      List<Node> struck = List.of(b, c);
+    for (int time = 0; time < 3; time++) {
+      Node leader = island.leader();
+      List<Node> struck = island.followers();
       for (Node node : struck) {
         node.disk.onSync(
             () -> {
@@ -95,7 +96,7 @@ class DiskFaultTest {
       // Neither hears of the other's failure before its own.
       island.network.cut(struck.getFirst().member.address(), struck.getLast().member.address());
       island.network.cut(struck.getLast().member.address(), struck.getFirst().member.address());
-      var _ = a.propose(10);
+      var _ = leader.propose(10);
       island.run(500);
       island.network.heal();
       assertThat(struck).noneMatch(node -> node.condition() == Condition.RUNNING);

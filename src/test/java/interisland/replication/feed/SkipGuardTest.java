@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
@@ -110,6 +111,19 @@ class SkipGuardTest extends AbsentSubscriber {
     sea.awaitEqual(FARM, titan, mars);
     assertThat(mars.alarms()).isEmpty();
     assertThat(rows(mars, FeedTable.LAST_APPLIED)).isEmpty();
+  }
+
+  @Test
+  void soDoesTheRemovalOfASubscriberThatIsAddedAgain() {
+    startAndCutMarsOff();
+    earth.order(new DirectoryCommand.Replace(Archipelago.federation("earth-luna")));
+    sea.run(70_000);
+    writeMoreThanIsKept();
+    earth.order(new DirectoryCommand.Replace(sea.federation));
+    reconnect();
+
+    sea.awaitEqual(FARM, earth, mars);
+    assertThat(mars.alarms()).isEmpty();
   }
 
   private void writeMoreThanIsKept() {

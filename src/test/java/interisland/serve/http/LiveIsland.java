@@ -72,7 +72,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   /** The next reads get these, as if they had been made before the latest entries. */
   final Queue<View> earlier = new ConcurrentLinkedQueue<>();
 
-  final ThreadLoop loop = new ThreadLoop("state");
+  private final ThreadLoop loop = new ThreadLoop("state");
   private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
   private final Scheduler time = new Scheduler();
   private final Scheduler.Host ticks = time.newHost();

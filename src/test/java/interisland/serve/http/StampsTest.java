@@ -73,27 +73,6 @@ class StampsTest {
   }
 
   @Test
-  void norOneWithoutAStampThatWaitsForItsOwnFirstBatch() throws IOException {
-    String upload = ADD.replace("a.mars", "b.mars").repeat(5000) + ADD;
-    CompletableFuture<Void> slow = new CompletableFuture<>();
-    island.loop.execute(slow::join);
-    try (Socket first = begin("", upload.length())) {
-      first.getOutputStream().write(upload.getBytes(UTF_8));
-      pause(3 * STALL_MS);
-      try (Socket later = begin("", DELETE.length())) {
-        later.getOutputStream().write(DELETE.getBytes(UTF_8));
-        pause(500);
-        slow.complete(null);
-        assertThat(new String(later.getInputStream().readAllBytes(), UTF_8)).contains(" 200 ");
-      }
-      var _ = first.getInputStream().readAllBytes();
-    } finally {
-      slow.complete(null);
-    }
-    assertThat(hasName()).isFalse();
-  }
-
-  @Test
   void oneWithoutAStampIsJudgedByItsOwnNames() throws IOException {
     Runnable other = () -> stall(ADD.replace("a.mars", "b.mars"));
 

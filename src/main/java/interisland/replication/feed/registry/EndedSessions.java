@@ -7,6 +7,7 @@ import interisland.base.store.Page;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.FeedSubscriber;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import java.util.Optional;
 import java.util.Set;
@@ -61,6 +62,8 @@ public record EndedSessions(Context context, Registry registry) {
           Registry.Orphan orphan = Cbor.decode(row.value(), Registry.Orphan.class);
           if (registry.topology().isIsland(orphan.island())) {
             context.store().delete(row.key());
+            // Its removal was an order, which allows the gap.
+            context.send(orphan.island(), new Control(orphan.origin(), 0, new Control.Dismissed()));
             registry.settings.orphans.add(orphan);
           }
         });

@@ -14,6 +14,7 @@ import interisland.replication.partial.wire.ReplySection.Seal;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Verdict;
 import interisland.zone.Zone;
+import interisland.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +135,7 @@ record Intake(StateContext replica, Room room, Holdings holdings, PartialListene
 
     private Mark markOfNew(Name name) {
       Wishes.Wish wish = new Wishes(replica.store()).get(name);
-      if (holdings.get(new HeldName(apex, name)) != null || (wish != null && !wish.ordered())) {
+      if (isHeld(name) || (wish != null && !wish.ordered())) {
         return Mark.HELD;
       }
       Origin.Wanted wanted = origin.wanted(name);
@@ -142,6 +143,19 @@ record Intake(StateContext replica, Room room, Holdings holdings, PartialListene
         return Mark.SPARE;
       }
       return wanted.shared().level() < Turn.BULK ? Mark.ASKED : Mark.FLOOD;
+    }
+
+    /** Under any apex, since a name may come only because its zone has been split or merged. */
+    private boolean isHeld(Name name) {
+      Zones zones = replica.zones().snapshot();
+      for (Name above = name; ; above = above.parent()) {
+        if ((above.equals(apex) || zones.get(above) != null || zones.former(above) != null)
+            && holdings.get(new HeldName(above, name)) != null) {
+          return true;
+        } else if (above.isRoot()) {
+          return false;
+        }
+      }
     }
 
     private long weight(Item item) {

@@ -7,6 +7,7 @@ Promises: ST2 ("a gateway drops the work of a client that has left"), B13. limit
 Cause (by reading): Stalls counts only time spent in a read. The time in UpdateRoutes.awaitSaved is no stall, so each later batch gets a fresh
   lease. The client's close waits behind the unread body, and readPastPauses reads ahead only after a pause of the process.
 With --control the call has no lines after the printer's, so the close is seen. Run from the root of a checkout. Exits 1 while the fault is there."""
+import glob
 import sys
 from rig import *
 import json

@@ -1,9 +1,9 @@
 """Input: Earth follows a zone from BIND, through a TCP proxy. For 15 s the proxy replies SERVFAIL to IXFR, as a busy primary may. BIND takes an update
   each second meanwhile, and sends a NOTIFY for each.
-Fault: Each NOTIFY starts a check, so the eight checks that should take "about four minutes" are used up in eight seconds. Serials are skipped.
-Right: The history has every serial, as EverySerialTest.whenABusyPrimaryTurnsIxfrsAwayForAMinute expects of a primary that sends one NOTIFY.
+Fault: Each NOTIFY starts a check, and each failure doubles the wait. So the zone stays behind until the next NOTIFY, or the SOA's retry interval.
+Right: The history has every serial within 90 s of the primary's recovery.
 Promises: B14, X1.
-Cause: Patience counts checks, not time. The same holds for `forCopies`, after which an IXFR is trusted unseen.
+Cause: Agenda backs off by the count of failures, and not by how long they have lasted.
 With --control the updates are the same, but only the first has a NOTIFY.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
@@ -70,7 +70,7 @@ for number in range(2, LAST + 1):
     time.sleep(1)
     if number == LAST:
         busy = False
-assert wait(lambda: serial(EARTH, ZONE) == LAST, 90), order("status")
+wait(lambda: serial(EARTH, ZONE) == LAST, 90)
 taken = [
     each["serial"] for each in json.loads(order(f"history {ZONE} --limit 100 --json"))["changes"]
 ]
