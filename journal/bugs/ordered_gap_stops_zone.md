@@ -6,4 +6,6 @@
 
 **Cause.** The guard against skips learns of a dismissal only from `Control.Dismissed`, which 0.7 does not send.
 
-**Not mended. The plan:** send it once after the switch for each stored dismissal. For the old hub, let the origin state an unknown break to an island whose hub runs 0.7.
+**Mended for `--removed`:** the origin tells an island that is added again (`SkipGuardTest.soDoesTheRemovalOfASubscriberThatIsAddedAgain`). It costs one message.
+
+**The rest is not mended. The plan:** send it once after the switch for each stored dismissal. For the old hub, let the origin state an unknown break to an island whose hub runs 0.7.
