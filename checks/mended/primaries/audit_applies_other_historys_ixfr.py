@@ -12,6 +12,7 @@ Cause (by reading): In Check.run, `if (audited) return audit(...)` comes before 
 With --control the gateway is restarted once before, which does the audit that was owed. --hours does the same, and then has the gateway
 off for three hours (libfaketime), which shows the fault again.
 Run from the root of a checkout. Exits 1 while the fault is there."""
+import glob
 import sys
 from rig import *
 

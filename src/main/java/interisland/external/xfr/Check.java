@@ -87,6 +87,7 @@ final class Check {
   private final Upstream upstream;
   private final CatalogRounds rounds;
   private final Offers offers;
+  private final HeldSteps heldSteps;
   private final Failover failover;
   private final HeapShare.Lease heap;
   private final DnsClient client;
@@ -129,6 +130,7 @@ final class Check {
       Upstream upstream,
       CatalogRounds rounds,
       Offers offers,
+      HeldSteps heldSteps,
       HeapShare.Lease heap,
       Source source) {
     this.heap = heap;
@@ -136,6 +138,7 @@ final class Check {
     this.replica = replica;
     this.upstream = upstream;
     this.offers = offers;
+    this.heldSteps = heldSteps;
     client = offers.soas.client;
     failover = offers.soas.failover;
     primary = source.primary();
@@ -184,6 +187,9 @@ final class Check {
 
   private CompletableFuture<Boolean> confirm(Rr held, boolean audited, boolean prompted) {
     if (audited) {
+      if (!source.catalog()) {
+        heldSteps.watch(held, primary);
+      }
       return audit(held, _ -> completedFuture(true));
     }
     return (prompted ? compareLastStep() : completedFuture(Finding.SAME))
@@ -212,13 +218,32 @@ final class Check {
               if (finding == Finding.SAME && !audited) {
                 return takeChanges(held);
               }
-              return audit(
-                  held,
-                  failure ->
-                      finding == Finding.UNKNOWN
-                              && offers.forCopies.waitsOut(apex, failure, replica.loop().nanos())
-                          ? CompletableFuture.failedFuture(failure)
-                          : takeChanges(held));
+              heldSteps.watch(held, primary);
+              return heldSteps
+                  .fetch(apex, offers.soas)
+                  .thenComposeAsync(
+                      _ -> audit(held, failure -> takeUncompared(held, finding, failure)),
+                      replica.loop());
+            },
+            replica.loop());
+  }
+
+  /** Goes on after a copy has failed, unless a later check may get one that is needed. */
+  private CompletableFuture<Boolean> takeUncompared(Rr held, Finding finding, Throwable failure) {
+    if (finding == Finding.SAME) {
+      return takeChanges(held);
+    }
+    if (offers.forCopies.waitsOut(apex, failure, replica.loop().nanos())) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return heldSteps
+        .fetch(apex, offers.soas)
+        .thenComposeAsync(
+            current -> {
+              List<Delta> steps = heldSteps.after(held);
+              return current && !steps.isEmpty()
+                  ? orWhole(advance(Serials.of(held), steps, true))
+                  : takeChanges(held);
             },
             replica.loop());
   }
@@ -309,8 +334,31 @@ final class Check {
     }
   }
 
-  /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
+  /** Takes the held steps if the copy bears them out, and otherwise asks for an IXFR. */
   private CompletableFuture<Steps> stepTowards(Zone ours, Goal goal) {
+    Rr held = requireNonNull(ours.soa());
+    boolean fallShort = !heldSteps.after(held).isEmpty() && heldUpTo(held, goal).isEmpty();
+    return (fallShort ? heldSteps.fetch(apex, offers.soas) : completedFuture(false))
+        .thenApplyAsync(_ -> heldUpTo(held, goal), replica.loop())
+        .thenComposeAsync(
+            steps ->
+                !steps.isEmpty() && goal.isMetBy(steps)
+                    ? step(ours, new Route(ours, steps.subList(0, steps.size() - 1)).steps())
+                        .thenApply(_ -> Steps.ALL)
+                    : completedFuture(ours)
+                        .thenComposeAsync(_ -> askTowards(ours, goal), replica.loop()),
+            replica.background());
+  }
+
+  /** The held steps up to the copy's serial, or none if they miss it. */
+  private List<Delta> heldUpTo(Rr held, Goal goal) {
+    List<Delta> steps = heldSteps.after(held);
+    int last = steps.stream().map(Delta::serial).toList().indexOf(Serials.of(goal.soa));
+    return steps.subList(0, last + 1);
+  }
+
+  /** Takes one IXFR's deltas. Unless they reach the copy, they end at an admissible serial. */
+  private CompletableFuture<Steps> askTowards(Zone ours, Goal goal) {
     return changesAfter(requireNonNull(ours.soa()), reader -> reader.towards(goal))
         .thenComposeAsync(
             result ->
@@ -388,20 +436,23 @@ final class Check {
   }
 
   private CompletableFuture<Boolean> takeChanges(Rr held) {
-    return takeSteps(held)
-        .exceptionallyComposeAsync(
-            failure -> {
-              if (forbidsCopy(failure)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              LOG.info(
-                  "IXFR of {} from {} failed, so trying AXFR: {}",
-                  apex,
-                  source.primary(),
-                  DnsClient.explain(failure));
-              return takeWhole();
-            },
-            replica.loop());
+    return orWhole(takeSteps(held));
+  }
+
+  private CompletableFuture<Boolean> orWhole(CompletableFuture<Boolean> stepping) {
+    return stepping.exceptionallyComposeAsync(
+        failure -> {
+          if (forbidsCopy(failure)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          LOG.info(
+              "IXFR of {} from {} failed, so trying AXFR: {}",
+              apex,
+              source.primary(),
+              DnsClient.explain(failure));
+          return takeWhole();
+        },
+        replica.loop());
   }
 
   /** Takes as many IXFRs as the heap makes necessary. */

@@ -2,6 +2,7 @@ package interisland.external.xfr;
 
 import static java.util.Objects.requireNonNull;
 
+import interisland.dns.Delta;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Zone;
@@ -38,6 +39,21 @@ final class Goal {
    */
   boolean isMet(long gained) {
     return !checked || gained == gain;
+  }
+
+  /** Whether these deltas lead from our records to the copy's. */
+  boolean isMetBy(List<Delta> deltas) {
+    RepeatedAdditions repeats = new RepeatedAdditions(ours);
+    long gained = 0;
+    for (Delta delta : deltas) {
+      for (Rr record : delta.deletes()) {
+        gained += repeats.gain(record, false);
+      }
+      for (Rr record : delta.adds()) {
+        gained += repeats.gain(record, true);
+      }
+    }
+    return isMet(gained);
   }
 
   private static long sumWhereDifferent(Zone zone, Zone other) {

@@ -55,6 +55,9 @@ public final class Refresher {
   /** A primary may announce one change again for this long, as it does to several gateways. */
   private static final long ECHO_MS = 60_000;
 
+  /** Held steps get this many times less heap than checks do. */
+  private static final int HELD_STEPS_DIVISOR = 8;
+
   private static final int REFRESH_FROM_END = 16;
   private static final int RETRY_FROM_END = 12;
 
@@ -100,6 +103,7 @@ public final class Refresher {
   private long suffixesSeen;
 
   private final HeapShare heap;
+  private final HeldSteps heldSteps;
   private final CatalogRounds rounds;
   private final RefusedVersions refused;
   private final LeaderTask reporting;
@@ -119,6 +123,7 @@ public final class Refresher {
     this.heap = heap;
     this.replica = replica;
     this.upstream = upstream;
+    heldSteps = new HeldSteps(replica, heap.smaller(HELD_STEPS_DIVISOR));
     rounds = new CatalogRounds(upstream::makeDue);
     refused = new RefusedVersions(replica, upstream);
     reporting = new LeaderTask(replica, this::nextReport);
@@ -128,6 +133,7 @@ public final class Refresher {
           inbox.review(source);
           if (leadingSince >= 0) {
             prompted.add(source.apex());
+            var _ = heldSteps.fetch(source.apex(), Objects.requireNonNull(offers).soas);
           }
           schedule(source, Agenda.AT_ONCE);
         },
@@ -199,6 +205,7 @@ public final class Refresher {
       unreported.clear();
       rounds.abandon();
       refused.forgetAll();
+      heldSteps.forgetAll();
       copiedAt.clear();
       unverified.clear();
       unreportedDebts.clear();
@@ -260,6 +267,7 @@ public final class Refresher {
     if (source == null || !source.primary().toString().equals(primary)) {
       Objects.requireNonNull(offers).forget(apex);
       refused.forget(apex);
+      heldSteps.forget(apex);
       unverified.remove(apex);
       verifiedAt.remove(apex);
       changedAt.remove(apex);
@@ -267,6 +275,7 @@ public final class Refresher {
     }
     if (upstream.suffixes.bars(apex)) {
       barred.add(apex);
+      heldSteps.forget(apex);
       return CompletableFuture.completedFuture(Agenda.Next.NEVER);
     }
     Rr held = upstream.zones.awaitsComparison(apex) ? null : standing(source).soa();
@@ -276,7 +285,8 @@ public final class Refresher {
             || Upstream.isBehind(standing(source).trouble());
     HeapShare.Lease lease = heap.lease();
     Check check =
-        new Check(replica, upstream, rounds, Objects.requireNonNull(offers), lease, source);
+        new Check(
+            replica, upstream, rounds, Objects.requireNonNull(offers), heldSteps, lease, source);
     boolean audited =
         isAuditDue(source, check.beganAt) || (!asked && isToBeVerified(apex, check.beganAt));
     return CompletableFuture.completedFuture(check)
@@ -286,8 +296,10 @@ public final class Refresher {
             (confirmed, failure) -> {
               lease.release();
               if (!source.equals(upstream.source(apex))) {
+                heldSteps.forget(apex);
                 return Agenda.Next.NEVER;
               }
+              heldSteps.rest(apex, leadingSince < 0 ? null : standing(source).soa());
               if (source.catalog() && (failure == null || !Check.isOurs(failure))) {
                 rounds.checked(apex, check.turn);
               }

@@ -91,6 +91,7 @@ final class TransferReader {
   private long keptBytes;
   private @Nullable Goal goal;
   private boolean backwards;
+  private boolean onlyDeltas;
   private @Nullable EarlierVersion earlier;
   private @Nullable RepeatedAdditions repeats;
   private long gained;
@@ -122,6 +123,12 @@ final class TransferReader {
     backwards = true;
     keeping = false;
     return towards(new Goal(copy, copy, false));
+  }
+
+  /** Drops a whole zone, and refuses deltas that do not fit the heap. Call it before reading. */
+  TransferReader onlyDeltas() {
+    onlyDeltas = true;
+    return this;
   }
 
   /** Whether the primary has begun to send deltas. */
@@ -173,7 +180,7 @@ final class TransferReader {
     } else if (opening == null) {
       open(record, isSoa);
     } else if (builder != null || (!isIncremental() && !(isSoa && from.isPresent()))) {
-      if (goal == null) {
+      if (goal == null && !onlyDeltas) {
         readWhole(opening, record, isSoa);
       } else {
         result = new NothingNewer(Serials.of(opening));
@@ -282,7 +289,9 @@ final class TransferReader {
   }
 
   private void hold(Rr record) {
-    if (keeping && !fits(record)) {
+    if (onlyDeltas) {
+      heap.hold(record);
+    } else if (keeping && !fits(record)) {
       cutShort = true;
       keeping = false;
       heap.shrinkTo(keptBytes);

@@ -25,6 +25,11 @@ public final class HeapShare {
     return (long) record.owner().length() + record.data().length + RECORD_OVERHEAD_BYTES;
   }
 
+  /** A further share, so many times smaller, which takes nothing from this one. */
+  public HeapShare smaller(int times) {
+    return new HeapShare(limit / times);
+  }
+
   public Lease lease() {
     return new Lease();
   }

@@ -38,6 +38,7 @@ class EverySerialTest {
   private final Rig rig = new Rig(heap);
   private final List<Delta> journal = new ArrayList<>();
   private final List<Rr> zone = new ArrayList<>(records(1, "earth. 60 IN NS ns.test.", OLD));
+  private int stepsKept = Integer.MAX_VALUE;
   private UnaryOperator<List<Rr>> ixfrFault = UnaryOperator.identity();
 
   @BeforeEach
@@ -181,12 +182,13 @@ class EverySerialTest {
             .toArray());
   }
 
-  @Test
-  void whenOneConnectionGetsNoReply() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void whenTheFirstConnectionsGetNoReply(int silent) {
     addHosts(3, 1);
     rig.dialer.script =
         request ->
-            request.getQuestion().getType() == Type.IXFR && rig.dialer.count(Type.IXFR) == 1
+            request.getQuestion().getType() == Type.IXFR && rig.dialer.count(Type.IXFR) <= silent
                 ? List.of()
                 : answer(request);
     rig.notifyOf("earth.");
@@ -216,11 +218,12 @@ class EverySerialTest {
     assertEverySerialTaken();
   }
 
-  @Test
-  void whenTwoIxfrsAreRefused() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void whenAFewIxfrsAreRefused(int refused) {
     addHosts(3, 1);
     AtomicInteger tries = new AtomicInteger();
-    ixfrFault = sound -> tries.incrementAndGet() > 2 ? sound : List.of();
+    ixfrFault = sound -> tries.incrementAndGet() > refused ? sound : List.of();
     rig.notifyOf("earth.");
     assertEverySerialTaken();
   }
@@ -255,6 +258,67 @@ class EverySerialTest {
             request.getQuestion().getType() == Type.IXFR
                 ? List.of(ScriptedDialer.reply(request, rcode, List.of()))
                 : answer(request);
+  }
+
+  @Test
+  void whenAComparisonOutlastsThePrimarysJournal() {
+    changeDuringASlowCopy();
+    rig.dialer.hangs = _ -> false;
+    rig.dialer.answerLate();
+    rig.scheduler.runFor(3000);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void whenThatComparisonBreaksOff() {
+    changeDuringASlowCopy();
+    rig.dialer.hangs = _ -> false;
+    rig.dialer.timeOut(1);
+    rig.scheduler.runFor(3000);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void whenEveryComparisonBreaksOff() {
+    changeDuringASlowCopy();
+    rig.dialer.hangsUp = rig.dialer.hangs;
+    rig.dialer.timeOut(1);
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertEverySerialTaken();
+  }
+
+  @Test
+  void butHeldStepsThatTheCopyDoesNotBearOutAreDropped() {
+    zone.removeAll(records(OLD));
+    changeDuringASlowCopy();
+    rig.dialer.hangs = _ -> false;
+    rig.dialer.timeOut(1);
+    rig.scheduler.runFor(3000);
+    assertThat(serials()).containsExactly(13);
+    assertThat(rig.earth().exists(Name.of("old.earth."))).isFalse();
+  }
+
+  @Test
+  void andSoAreThoseThatAPrimaryWithoutCopiesHasTakenBack() {
+    rig.dialer.hangsUp = request -> request.getQuestion().getType() == Type.AXFR;
+    change(records(), records(BELOW));
+    rig.notifyOf("earth.");
+    zone.removeAll(journal.removeLast().adds());
+    addHosts(2, 1);
+    rig.notifyOf("earth.");
+    rig.scheduler.runFor(Rig.REFRESH_MS);
+    assertEverySerialTaken();
+  }
+
+  private void changeDuringASlowCopy() {
+    stepsKept = 5;
+    rig.dialer.slow = true;
+    rig.dialer.hangs = request -> request.getQuestion().getType() == Type.AXFR;
+    for (int i = 0; i < 12; i++) {
+      addHosts(1, 1);
+      rig.notifyOf("earth.");
+    }
+    assertThat(rig.serial()).isOne();
   }
 
   @Test
@@ -422,6 +486,9 @@ class EverySerialTest {
       return rig.answer(request);
     }
     int from = Serials.of(Rr.of(request.getSection(Section.AUTHORITY).getFirst()));
+    if (journal.size() - (from - 1) > stepsKept) {
+      return rig.answer(request);
+    }
     List<Rr> stream = new ArrayList<>(List.of(zone.getFirst()));
     for (Delta delta : journal.subList(from - 1, journal.size())) {
       stream.add(Rig.soa(EARTH, delta.serial() - 1));

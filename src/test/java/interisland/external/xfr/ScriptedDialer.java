@@ -36,7 +36,18 @@ public final class ScriptedDialer implements Dialer {
 
   public int sentToDeadHost;
 
+  /** Whether the requests that hang have replies for {@link #answerLate}. */
+  public boolean slow;
+
   private final List<CompletableFuture<?>> hanging = new ArrayList<>();
+
+  private final List<Runnable> lateReplies = new ArrayList<>();
+
+  /** Gives each request that hangs the reply that the script had when it was made. */
+  public void answerLate() {
+    List.copyOf(lateReplies).forEach(Runnable::run);
+    lateReplies.clear();
+  }
 
   /** Ends up to so many of them, oldest first. */
   public void timeOut(int most) {
@@ -88,8 +99,14 @@ public final class ScriptedDialer implements Dialer {
         throw new EOFException("it closed the connection");
       }
       if (hangs.test(requests.getLast())) {
-        hanging.add(new CompletableFuture<>());
-        return hanging.getLast();
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        hanging.add(outcome);
+        if (slow) {
+          List<Message> replies = script.apply(requests.getLast());
+          lateReplies.add(
+              () -> outcome.complete(replies.stream().map(Message::toWire).anyMatch(reader)));
+        }
+        return outcome;
       }
       for (Message reply : scripts.getOrDefault(server.host(), script).apply(requests.getLast())) {
         if (reader.test(reply.toWire())) {

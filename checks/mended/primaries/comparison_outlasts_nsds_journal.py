@@ -5,21 +5,24 @@ Fault: The first change after a copy now waits for a whole AXFR, and only then i
 Right: The history has every serial, as at 4e555b16f. When each NOTIFY came, NSD had the step.
 Promises: B14, X1.
 Cause: Check.takeNewer calls audit(), which copies first and calls catchUp afterwards.
+With --later the zone has taken two steps already, and then one of 500 records (over 64 KiB), which has the same effect.
 With --control NSD keeps 50 IXFRs.
 Run from the root of a checkout. Exits 1 while the fault is there."""
 import sys
 from rig import *
 import json
 
-NSD, ZONE, LAST = "127.0.9.3", "corp.earth.", 13
+NSD, ZONE, LAST = "127.0.9.3", "corp.earth.", 24 if "--later" in sys.argv else 13
 tools("nsd", "tc")
 BULK = "".join(f'h{i} TXT "{"x" * 190}"\n' for i in range(20000))
+MORE = "".join(f"n{i} TXT {'y' * 190}\n" for i in range(500)) * ("--later" in sys.argv)
 
 
 def write(number):
     open("corp.zone", "w").write(
         HEAD.format(ZONE, number)
         + BULK
+        + MORE * (number > 3)
         + "".join(f"host{i} A 192.0.2.{i}\n" for i in range(2, number + 1))
     )
 
@@ -46,6 +49,8 @@ for number in range(2, LAST + 1):
     nsd.send_signal(signal.SIGHUP)
     assert wait(lambda: serial(NSD, ZONE) == number), sh("tail nsd.log")
     time.sleep(2)
+    if MORE and number < 4:
+        wait(lambda: serial(EARTH, ZONE) == number, 60)
     print("NSD", number, "Earth", serial(EARTH, ZONE))
 assert wait(lambda: serial(EARTH, ZONE) == LAST, 90), order("status")
 taken = [
