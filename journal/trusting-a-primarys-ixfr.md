@@ -14,4 +14,6 @@ A primary that was put back from a backup can pass our serial with other records
 **Cost.** A change waits for an AXFR if it is the first after a copy, if the step before it was over 64 KiB, or if the primary keeps only its newest step.
 Three things keep that down. A copy that is one serial ahead needs no IXFR. An IXFR that turns out to be the whole zone is dropped at its second record. And steps are compared as sets, so NSD's additions of records that are there already count for nothing.
 
+A short journal may drop steps during that wait, so [they are fetched first and held](bugs/comparison_outlasts_nsds_journal.md).
+
 A primary that never gives a copy is still followed by IXFR, after eight checks have waited for one.
