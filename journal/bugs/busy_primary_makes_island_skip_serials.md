@@ -14,4 +14,4 @@ Script: `busy_primary_makes_island_skip_serials`. Found by the independent check
 
 **What the independent check found.** Patience counted checks, and each NOTIFY makes one, so it could last 8 s (`notifies_use_up_patience`). It now also lasts two minutes. `PatienceTest` shows it.
 
-**Open.** The script of that gap, now `notifies_lengthen_the_wait_for_a_busy_primary`, still fails, but skips nothing. Each failed check doubles the wait, so after a burst of NOTIFYs the zone waits for the next one, or for the SOA's retry interval. The plan is to cap `Agenda`'s wait by the time since the first failure.
+**A second gap.** With that patience, each NOTIFY's failed check doubled the wait, and the zone stood still for 599 s (`notifies_lengthen_the_wait_for_a_busy_primary`). A NOTIFY now starts the back-off again (`EverySerialTest.andSoonAfterwardsThoughItSentManyNotifies`). That costs a failing primary a few more tries for each NOTIFY.

@@ -251,13 +251,18 @@ public final class Refresher {
   /** Schedules a check. Each primary has its own agenda, so that a silent one holds up no other. */
   private void schedule(Source source, long at) {
     if (leadingSince >= 0) {
-      agendas
-          .computeIfAbsent(
+      Agenda agenda =
+          agendas.computeIfAbsent(
               source.primary().toString(),
               primary ->
                   new Agenda(replica, CHECKS_A_PRIMARY, (apex, _) -> check(primary, apex))
-                      .sharingWithTimers())
-          .add(source.apex(), at);
+                      .sharingWithTimers());
+      if (at == Agenda.AT_ONCE) {
+        // Otherwise a burst of NOTIFYs would double the wait with each check that it made fail.
+        agenda.restart(source.apex());
+      } else {
+        agenda.add(source.apex(), at);
+      }
     }
   }
 

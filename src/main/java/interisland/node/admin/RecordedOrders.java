@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +109,7 @@ public final class RecordedOrders implements RouteGroup {
             describe(route, call), call.grant().holder(), call.client().getHostAddress(), node);
     LOG.info("order from {} at {}: {}", given.token(), given.from(), given.order());
     List<Name> zone = zoneOf(call);
-    List<Name> changed = call.parameter("dry_run").equals(Optional.of("true")) ? List.of() : zone;
+    List<Name> changed = isDryRun(call) ? List.of() : zone;
     CompletableFuture<Object> noted =
         island
             .state()
@@ -137,6 +136,15 @@ public final class RecordedOrders implements RouteGroup {
       return call.parameter("zone").map(Name::of).stream().toList();
     } catch (Refusal _) {
       return List.of();
+    }
+  }
+
+  /** The order's handler refuses a flag that is not valid. */
+  private static boolean isDryRun(Call call) {
+    try {
+      return call.flag("dry_run");
+    } catch (Refusal _) {
+      return false;
     }
   }
 

@@ -241,6 +241,16 @@ class EverySerialTest {
   }
 
   @Test
+  void andSoonAfterwardsThoughItSentManyNotifies() {
+    addHosts(3, 1);
+    failIxfrs(Rcode.SERVFAIL);
+    IntStream.range(0, 15).forEach(_ -> rig.notifyOf("earth."));
+    rig.dialer.script = this::answer;
+    rig.scheduler.runFor(15_000);
+    assertEverySerialTaken();
+  }
+
+  @Test
   void oneThatAlwaysDoesIsFollowedByItsCopyAndThenWithoutDelay() {
     addHosts(3, 1);
     failIxfrs(Rcode.SERVFAIL);
