@@ -85,9 +85,13 @@ class FillingDisksTest {
     if (scale == 1) {
       assertThat(room("mars")).as("room is kept for the answers").isEqualTo(DiskRoom.AMPLE);
     }
+    assertThat(warnsOfDisk("mars")).as("an alarm says why tickets are refused").isTrue();
     change();
 
     recovers(() -> true);
+    if (scale == 1) {
+      assertThat(world.runUntil(() -> !warnsOfDisk("mars"), 5000)).as(this::describe).isTrue();
+    }
   }
 
   @Test
@@ -185,6 +189,11 @@ class FillingDisksTest {
 
   private DiskRoom room(String island) {
     return gateway(island).cluster().diskRoom();
+  }
+
+  private boolean warnsOfDisk(String island) {
+    return world.site(island).machines().getFirst().alarms().active().stream()
+        .anyMatch(alarm -> alarm.kind().equals("disk-nearly-full"));
   }
 
   private long open(String island) {

@@ -10,6 +10,8 @@ import interisland.base.store.DiskRoom;
 import interisland.dtn.stream.Transport.Channel;
 import interisland.node.config.Scenario.Noise;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,59 @@ class ShortOfRoomTest {
     assertThat(far.relay.packets()).isGreaterThan(500);
     space.run(HOUR + 5 * MINUTE);
     assertThat(b.read("a", Channel.DELTA)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 240_000})
+  void sharedChangesThatARelayRefusesStayWithTheirSender(long lightMs) {
+    space.islands("c").relays("relay");
+    link("a", "relay", lightMs);
+    var later = new Space.Hours(HOUR, 24 * HOUR, 24 * HOUR);
+    List<String> names = List.of("b", "c");
+    names.forEach(name -> space.link("relay", name, later, 2_000_000, 10, Noise.NONE));
+    space.publish();
+    Island a = new Island(space, "a");
+    List<Island> others = names.stream().map(name -> new Island(space, name)).toList();
+    Orbiter relay = new Orbiter(space, "relay");
+    relay.room = DiskRoom.TIGHT;
+
+    IntStream.range(0, 10).forEach(number -> a.writeAlike(names, number, 100_000));
+    space.run(30 * MINUTE);
+    assertThat(relay.relay.packets()).isBetween(1L, 80L);
+    assertThat(a.status().heldPackets()).isGreaterThan(1200);
+
+    relay.room = DiskRoom.AMPLE;
+    space.run(31 * MINUTE);
+    assertThat(others).map(each -> each.read("a", Channel.DELTA)).containsOnly(10);
+  }
+
+  /** The absent island is behind the full relay, or behind a second one that is absent too. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void absentIslandsHoldUpNoneThatShareTheirChanges(int absent, boolean further) {
+    space.islands("c", "d", "e").relays("relay", "second");
+    link("a", "relay", 10).link("relay", "b", 10).link("relay", "c", 10);
+    var later = new Space.Hours(HOUR, 24 * HOUR, 24 * HOUR);
+    space.link("relay", "second", later, 2_000_000, 10, Noise.NONE);
+    for (String name : List.of("d", "e")) {
+      space.link(further ? "second" : "relay", name, later, 2_000_000, 10, Noise.NONE);
+    }
+    space.publish();
+    Island a = new Island(space, "a");
+    List<Island> all = Stream.of("b", "c", "d", "e").map(name -> new Island(space, name)).toList();
+    List<Island> addressed = all.subList(0, 2 + absent);
+    List<String> names = addressed.stream().map(each -> each.name).toList();
+    var _ = new Orbiter(space, "second");
+    Orbiter relay = new Orbiter(space, "relay");
+    relay.room = DiskRoom.TIGHT;
+
+    IntStream.range(0, 10).forEach(number -> a.writeAlike(names, number, 100_000));
+    space.run(2 * MINUTE);
+    assertThat(all.subList(0, 2)).map(each -> each.read("a", Channel.DELTA)).containsOnly(10);
+    assertThat(a.status().heldPackets()).isGreaterThan(600L * absent);
+
+    space.run(HOUR + 5 * MINUTE);
+    assertThat(addressed).map(each -> each.read("a", Channel.DELTA)).containsOnly(10);
   }
 
   private ShortOfRoomTest link(String one, String other, long lightMs) {
