@@ -22,7 +22,8 @@ These were judged by reading, unless a test is named.
 | Take acknowledgements, but go on answering no probe | A short hop sends nothing to a silent neighbour, not even an acknowledgement. |
 | One flag, "full" | A relay that holds one absent island's backlog would be avoided or awaited for every island. |
 | Take no custody for others past the mark | A hub or relay that is the only way would cut off all behind it. Packets that leave at once need no room. |
-| Refuse a multicast packet unless there is room for all its addressees | An absent island would hold up those who share its feed. The others now get it, and the source sends to the rest again. |
+| Refuse a multicast packet whole, and do no more | An absent island would hold up those who share its feed. So the sender splits the refused addressees off. |
+| Keep a multicast packet for the addressees that fit, and drop the rest | This was built first. [The dropped changes took minutes to come again](bugs/full_relay_drops_shared_changes.md). |
 | A hub with no room for changes still writes acknowledgements | Its subscribers go by those, so they would never go round it. It reads their reports and writes none. |
 
 ## What it costs

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * waits for no leader and no state loop. Addresses take turns. Any thread may call.
  */
 public final class BatchingIssuer implements TicketIssuer {
-  /** What a usual answer adds to the disk, and to the room that checkpoints need. */
-  private static final long ANSWER_BYTES = 1024;
-
   /** Misses that await their turn. Past this, the node turns them away rather than answer late. */
   static final int MAX_QUEUED = 16_384;
 
@@ -78,6 +75,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private final Outlines outlines = new Outlines();
   private final Repeats repeats;
   private final LogIssuer log;
+  private final AnswerRoom answerRoom;
   private final Gathering gathering;
   private long rounds;
   private long pausedAt;
@@ -96,6 +94,7 @@ public final class BatchingIssuer implements TicketIssuer {
     unfolded = new UnfoldedTickets(loop.nanos());
     repeats = tickets.repeats;
     log = new LogIssuer(tickets, journal, this::leave);
+    answerRoom = new AnswerRoom(tickets, loop);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
     pausedAt = loop.nanos();
     sharedAt = pausedAt;
@@ -223,10 +222,7 @@ public final class BatchingIssuer implements TicketIssuer {
     private final boolean open =
         current && journal.isOpen(terms.era()) && !replica.log().diskNearlyFull();
 
-    /** Room is kept for the answer to each pending ticket, which could not come in otherwise. */
-    private final boolean answersWouldFillDisk =
-        !replica.log().diskNearlyFull()
-            && replica.log().spareDiskBytes() < ANSWER_BYTES * terms.open();
+    private final boolean answersWouldFillDisk = answerRoom.isTaken();
 
     /** Judging is mostly waiting for memory, so the misses' reads are made together first. */
     void takeMisses() {
@@ -276,6 +272,7 @@ public final class BatchingIssuer implements TicketIssuer {
         miss.result().complete(derived(miss, fingerprint));
       } else if (ticket == null && answersWouldFillDisk) {
         leave(miss);
+        answerRoom.warn();
         miss.result().completeExceptionally(LogIssuer.diskFull());
       } else if (!open || (ticket != null && !(pending && hasDerivedId(ticket, fingerprint)))) {
         log.add(miss, false);

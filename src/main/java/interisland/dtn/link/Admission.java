@@ -23,7 +23,7 @@ record Admission(DiskRoom room, Topology topology, Custody custody) {
 
   private static final int FEW_WHEN_TIGHT = 32;
 
-  boolean takes(Flow flow) {
+  private boolean takes(Flow flow) {
     // A packet for an unknown party is dropped, which takes no room.
     String destination = topology.name(flow.destination()).orElse("");
     return destination.equals(topology.self())
@@ -31,16 +31,21 @@ record Admission(DiskRoom room, Topology topology, Custody custody) {
         : holdsFew(destination, flow.priority());
   }
 
-  /** The addressees for which the packet is taken. */
-  List<MulticastPacket.Addressee> takers(MulticastPacket packet, String neighbour, long now) {
-    int priority = packet.label().priority();
+  /** The packet's flows for which there is no room. */
+  List<Flow> refused(MulticastPacket packet, String neighbour, long now) {
+    if (room == DiskRoom.AMPLE) {
+      return List.of();
+    }
+    boolean shared = packet.addressees().size() > 1;
     return packet.addressees().stream()
-        .filter(each -> takes(new Flow(each.number(), priority)))
-        .filter(
-            each ->
-                packet.addressees().size() == 1
-                    || mayShare(each.number(), priority, neighbour, now))
+        .map(each -> new Flow(each.number(), packet.label().priority()))
+        .filter(flow -> !(shared ? takesShared(flow, neighbour, now) : takes(flow)))
         .toList();
+  }
+
+  /** Whether the flow is taken even in packets that it shares with others. */
+  boolean takesShared(Flow flow, String neighbour, long now) {
+    return takes(flow) && mayShare(flow.destination(), flow.priority(), neighbour, now);
   }
 
   /** What is for several islands is held under the name of its next custodian. */

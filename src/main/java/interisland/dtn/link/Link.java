@@ -497,7 +497,11 @@ public final class Link {
             new Neighbour(
                 name,
                 new HopReceiver(
-                    name, this::arrived, keeper::isFull, flow -> admission().takes(flow), memory),
+                    name,
+                    this::arrived,
+                    keeper::isFull,
+                    flow -> admission().takesShared(flow, name, node.clock().now()),
+                    memory),
                 newSender(name),
                 topology,
                 node.clock(),
@@ -519,28 +523,11 @@ public final class Link {
       envelopes.complain(arrival.neighbour(), "it sends malformed packets", node.clock().now());
       return false;
     }
-    return keeper.room() == DiskRoom.AMPLE
-        ? keeper.arrived(arrival)
-        : keepWhatFits(arrival, packet);
-  }
-
-  /**
-   * A multicast packet is not refused, or an absent island would hold up the others. The addressees
-   * for whom there is no room are left out, and its source sends to them again one by one.
-   */
-  private boolean keepWhatFits(Arrival arrival, MulticastPacket packet) {
+    // A packet is kept for all of its addressees or for none, since its sender then lets it go.
     long now = node.clock().now();
-    List<MulticastPacket.Addressee> takers = admission().takers(packet, arrival.neighbour(), now);
-    if (takers.size() == packet.addressees().size()) {
-      return keeper.arrived(arrival);
-    } else if (packet.addressees().size() == 1 || keeper.isFull()) {
-      Flow flow = new Flow(packet.addressees().getFirst().number(), packet.label().priority());
-      neighbour(arrival.neighbour()).receiver.refused(flow, now);
-      return false;
-    }
-    byte[] part = packet.only(takers).toPacket().toBytes();
-    return keeper.arrived(
-        new Arrival(arrival.neighbour(), arrival.session(), arrival.sequence(), part));
+    List<Flow> refused = admission().refused(packet, arrival.neighbour(), now);
+    refused.forEach(flow -> neighbour(arrival.neighbour()).receiver.refused(flow, now));
+    return refused.isEmpty() && keeper.arrived(arrival);
   }
 
   private Admission admission() {
@@ -737,6 +724,7 @@ public final class Link {
             taken.ended(),
             taken.released(),
             astray,
+            backlog.refusedOf(astray),
             astray.isEmpty() && silent.equals(reportedSilent) ? null : silent,
             caps.takeNews());
     if (!all.isEmpty()) {

@@ -55,6 +55,11 @@ public record MulticastSplitter(Topology topology, Set<String> silent, long time
    * @param hops how far the multicast packet had come when it arrived
    */
   public List<Sorted> sort(MulticastPacket multicastPacket, String previous, int hops) {
+    return sort(multicastPacket, previous, hops, Set.of());
+  }
+
+  /** As that, but the addressees with these numbers share no queue. */
+  List<Sorted> sort(MulticastPacket multicastPacket, String previous, int hops, Set<Long> apart) {
     int priority = multicastPacket.label().priority();
     boolean mayShare = multicastPacket.addressees().size() > 1 && hops < WANDERING_HOPS;
     Map<CustodyQueue, List<MulticastPacket.Addressee>> lanes = new TreeMap<>();
@@ -63,7 +68,9 @@ public record MulticastSplitter(Topology topology, Set<String> silent, long time
           .name(addressee.number())
           .map(
               name ->
-                  (mayShare ? next(name, previous) : Optional.<String>empty())
+                  (mayShare && !apart.contains(addressee.number())
+                          ? next(name, previous)
+                          : Optional.<String>empty())
                       .map(custodian -> CustodyQueue.shared(priority, custodian, previous))
                       .orElseGet(() -> alone(priority, name, previous, hops)))
           .ifPresent(lane -> lanes.computeIfAbsent(lane, _ -> new ArrayList<>()).add(addressee));

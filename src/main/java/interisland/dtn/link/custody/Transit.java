@@ -9,6 +9,7 @@ import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.routing.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -77,6 +78,7 @@ public final class Transit {
   public void record(Progress progress, Topology topology, long time, boolean mayGrow) {
     custody.apply(progress);
     MulticastSplitter sorter = custody.sorter(topology, time);
+    Set<Long> apart = Set.copyOf(progress.apart());
     List<Progress.Release> replaced = new ArrayList<>();
     for (Progress.Release run : progress.astray()) {
       for (long index = run.from(); index < run.to(); index++) {
@@ -84,7 +86,8 @@ public final class Transit {
         if (held != null) {
           Packet packet = Packet.read(held);
           var sorted =
-              sorter.sort(MulticastPacket.of(packet), run.lane().previous(), packet.hops() - 1);
+              sorter.sort(
+                  MulticastPacket.of(packet), run.lane().previous(), packet.hops() - 1, apart);
           if (mayGrow && sorted.stream().allMatch(each -> custody.hasRoom(each.lane()))) {
             add(sorted);
             replaced.add(new Progress.Release(run.lane(), index, index + 1));

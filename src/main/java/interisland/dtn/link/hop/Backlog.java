@@ -7,6 +7,7 @@ import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.custody.Flight;
 import interisland.dtn.link.custody.Progress;
 import interisland.dtn.link.frame.Flow;
+import interisland.dtn.link.frame.MulticastPacket;
 import interisland.dtn.link.frame.Packet;
 import interisland.dtn.link.frame.Ranges;
 import interisland.dtn.link.frame.Sizes;
@@ -444,6 +445,36 @@ public final class Backlog {
 
   public synchronized boolean hasUnassigned() {
     return !unassigned.isEmpty();
+  }
+
+  /**
+   * Has a multicast packet that was taken sorted again, if its custodian has no room for one of its
+   * addressees. Returns whether that is so.
+   */
+  synchronized boolean splitIfRefused(CustodyQueue lane, long index, Packet packet) {
+    Set<Flow> refused = full.refusedBy(lane.destination());
+    boolean splits =
+        MulticastPacket.of(packet).addressees().stream()
+            .anyMatch(each -> refused.contains(new Flow(each.number(), lane.priority())));
+    if (splits) {
+      astray.computeIfAbsent(lane, _ -> new Ranges()).add(index, index + 1);
+    }
+    return splits;
+  }
+
+  /** The node numbers for which the custodians of these multicast packets have no room. */
+  public synchronized List<Long> refusedOf(List<Progress.Release> runs) {
+    return runs.stream()
+        .map(Progress.Release::lane)
+        .distinct()
+        .flatMap(
+            lane ->
+                full.refusedBy(lane.destination()).stream()
+                    .filter(flow -> flow.priority() == lane.priority()))
+        .map(Flow::destination)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Takes up to so many of the multicast packets that are to be sorted again. */

@@ -20,7 +20,7 @@ final class FullNeighbours {
 
   /** Returns whether that is news. */
   boolean set(String neighbour, Set<Flow> flows) {
-    if (flows.equals(refused.getOrDefault(neighbour, Set.of()))) {
+    if (flows.equals(refusedBy(neighbour))) {
       return false;
     }
     refused.compute(neighbour, (_, _) -> flows.isEmpty() ? null : flows);
@@ -33,7 +33,11 @@ final class FullNeighbours {
     rounds.clear();
   }
 
-  /** A multicast packet is never refused: it is passed on to those for whom there is room. */
+  Set<Flow> refusedBy(String neighbour) {
+    return refused.getOrDefault(neighbour, Set.of());
+  }
+
+  /** A shared lane is never held back. Its packets that name a refused island are split. */
   boolean refuses(String neighbour, CustodyQueue lane, Topology topology) {
     Set<Flow> flows = refused.get(neighbour);
     return flows != null

@@ -71,6 +71,9 @@ public final class HopSender implements OutboundSession.Outcomes {
   /** Lanes of equal priority take turns of this many packets. */
   private static final int TURN = 16;
 
+  /** After so many of its multicast packets were refused, a lane waits for the next tick. */
+  private static final int SPLIT_A_TICK = 512;
+
   private static final double GOLDEN = 0.618_033_988_749_895;
 
   private static final long PROBE_REAL_MS = 250;
@@ -717,15 +720,24 @@ public final class HopSender implements OutboundSession.Outcomes {
     return timing.isShort() && !window.isScarce() && now - answeredAt > UNHEARD_MS;
   }
 
-  /** Null if the lane has nothing from that index on. */
+  /** Null if the lane has nothing to send from that index on. */
   private @Nullable Frame take(
       CustodyQueue lane, long from, Window window, Timing timing, long now) {
     boolean fresh = backlog.ageMs(lane) < REPORTS_AN_AGE * reportMs(timing);
+    int split = 0;
     for (OptionalLong index = backlog.take(lane, from);
         index.isPresent();
         index = backlog.take(lane, from)) {
       byte[] packet = custody.read(lane, index.getAsLong());
       if (packet != null) {
+        if (refusing
+            && lane.shared()
+            && backlog.splitIfRefused(lane, index.getAsLong(), Packet.read(packet))) {
+          if (++split == SPLIT_A_TICK) {
+            return null;
+          }
+          continue;
+        }
         taken++;
         turns.sent(lane.priority(), packet.length + Sizes.OVERHEAD_BYTES, lanes);
         memory.grew(1);

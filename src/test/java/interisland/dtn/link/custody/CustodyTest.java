@@ -15,7 +15,8 @@ class CustodyTest {
     Spending earlier = Spending.none("b").plus(1500, 0);
     Spending later = earlier.plus(1500, 0);
     for (Spending each : List.of(later, earlier)) {
-      custody.apply(new Progress(List.of(), List.of(), List.of(), List.of(), null, List.of(each)));
+      custody.apply(
+          new Progress(List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of(each)));
     }
     assertThat(custody.spending("b")).contains(later);
   }
