@@ -22,6 +22,9 @@ final class SearchLists {
 
   private static final int USUAL_MS = 2000;
 
+  /** glibc waits at least a second for a reply, which needs some of that to get there. */
+  private static final long SHORTEST_WAIT_NANOS = 900_000_000;
+
   /** glibc waits at most 50 s for two dead servers before it asks the third. */
   private static final int LONGEST_WAIT_MS = 60_000;
 
@@ -55,6 +58,22 @@ final class SearchLists {
   void denied(Query query, Host host) {
     long hash = host.hash(query.hash());
     entries.updateAndGet(slotFor(hash, millis()), entry -> isOf(entry, hash) ? 0 : entry);
+  }
+
+  /**
+   * Takes back the try of a query that has been answered after all, unless its host may have given
+   * up by now. Other tries stand, since their hosts may be on their way to the longer name.
+   */
+  void answered(Query query, Host host, long waitedNanos) {
+    if (waitedNanos < SHORTEST_WAIT_NANOS) {
+      long hash = host.hash(query.hash());
+      entries.updateAndGet(
+          slotFor(hash, millis()), entry -> isOf(entry, hash) ? lessOneTry(entry) : entry);
+    }
+  }
+
+  private static long lessOneTry(long entry) {
+    return tries(entry) <= 1 ? 0 : entry(entry, tries(entry) - 1, (int) entry);
   }
 
   /**

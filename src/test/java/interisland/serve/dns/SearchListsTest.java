@@ -6,6 +6,11 @@ import static interisland.serve.dns.DnsClient.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.time.Loop;
+import interisland.base.time.Scheduler;
+import interisland.cluster.fence.Fence;
+import java.net.InetAddress;
+import java.util.concurrent.CompletableFuture;
 import interisland.cluster.state.View;
 import interisland.ticket.Host;
 import interisland.ticket.TicketIssuer;
@@ -101,6 +106,40 @@ class SearchListsTest {
       node.fence.publish(island.withLuna());
       assertThat(DnsClient.receive(waiting).getRcode()).isEqualTo(Rcode.NXDOMAIN);
       assertThat(rcode(node.address(), "mail.luna.old.earth.")).isEqualTo(Rcode.NOERROR);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0, false", "100, 1, true", "1000, 0, true"})
+  void norOnceItIsAnsweredBeforeTheHostCanHaveGivenUp(int heldMs, int earlier, boolean withheld)
+      throws Exception {
+    try (SocketIsland island = new SocketIsland(1)) {
+      Fence fence = island.nodes.getFirst().fence;
+      Scheduler scheduler = new Scheduler();
+      Loop loop = scheduler.newHost();
+      var ticket = new CompletableFuture<TicketIssuer.Pending>();
+      HeldMisses desk = new HeldMisses((_, _, _, _) -> ticket, fence, () -> 0, loop);
+      QueryProcessor respondent = new QueryProcessor(_ -> {}, lists, new Counters());
+      Misses misses = new Misses(desk, new Counters(), fence, () -> 0, loop, lists, respondent);
+      InetAddress client = InetAddress.getLoopbackAddress();
+      for (int i = 0; i <= earlier; i++) {
+        respondent.respond(parsed("www.luna."), fence.latest(), 0, () -> Host.of(client));
+      }
+      CompletableFuture<byte[]> reply = misses.answer(parsed("www.luna."), client, respondent);
+
+      View arrived = island.withLuna("www.luna. 60 A 10.0.0.7");
+      fence.publish(arrived);
+      fence.readAtLeast(arrived.position()).join();
+      scheduler.runFor(heldMs);
+      ticket.complete(new TicketIssuer.Pending("t1", Expectation.of(0), true));
+      while (!reply.isDone()) {
+        scheduler.runFor(0);
+        Thread.sleep(1);
+      }
+
+      assertThat(QueryProcessor.rcode(reply.join())).isEqualTo(Rcode.NOERROR);
+      assertThat(lists.withholds(parsed("www.luna.apps.earth."), Host.of(client)))
+          .isEqualTo(withheld);
     }
   }
 
