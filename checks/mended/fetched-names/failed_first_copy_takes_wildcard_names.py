@@ -32,7 +32,9 @@ time.sleep(3)
 after = {name: settled(name, NAME, seconds=8) for name in IPS}
 verdict(
     all(
-        seen.kind == "pending" if "--wildcard" in sys.argv else "192.0.2.9" in seen.values
+        seen.kind == "pending"
+        if "--wildcard" in sys.argv and not CONTROL
+        else "192.0.2.9" in seen.values
         for seen in after.values()
     ),
     f"before the order: {before}; after it: {after}",
