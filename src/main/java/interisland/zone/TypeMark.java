@@ -6,7 +6,7 @@ import java.util.Arrays;
 /**
  * The name of a {@link Caveat} which says that a zone lacks one type. It is one label below the
  * name that it speaks of, so lists store and carry it like any other. Version 0.7 takes it for a
- * name that nobody asks for.
+ * name that nobody asks for. A mark at a wildcard speaks for the names which that wildcard answers.
  *
  * <p>The label has a byte that is 1 if the names below are meant too, and then the type in four
  * bytes of four bits each, which no change of case can alter.
@@ -46,9 +46,10 @@ public final class TypeMark {
         && Arrays.equals(name.wire(), of(name.parent(), type(name), name.wire()[1] == 1).wire());
   }
 
-  /** The name that a caveat speaks of, whether or not it is a mark. */
+  /** The highest name that a caveat speaks of, whether or not it is a mark. */
   public static Name subject(Name caveat) {
-    return is(caveat) ? caveat.parent() : caveat;
+    Name name = is(caveat) ? caveat.parent() : caveat;
+    return name.isWildcard() ? name.parent() : name;
   }
 
   /** The caveat at a name above that covers this one, and all of its kind. */

@@ -171,8 +171,7 @@ final class RefusedVersions {
     Set<Integer> added = records.stream().map(Rr::type).collect(toCollection(TreeSet::new));
     ours.at(name).forEach(record -> added.remove(record.type()));
     added.remove(Type.SOA);
-    Name owner = name.isWildcard() ? name.parent() : name;
-    return added.stream().map(type -> TypeMark.of(owner, type, name.isWildcard())).toList();
+    return added.stream().map(type -> TypeMark.of(name, type, false)).toList();
   }
 
   private static @Nullable Name topOfAddition(Zone ours, Name name, List<Rr> records) {

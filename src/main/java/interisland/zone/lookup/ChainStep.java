@@ -143,6 +143,11 @@ final class ChainStep {
     return wildcardEncloser > 0 || node.isWildcard();
   }
 
+  /** The length of the name above the wildcard that made what was read, or 0. */
+  int encloser(Zone of) {
+    return of.whole() && node.isWildcard() ? Wildcards.encloser(of, name, length) : wildcardEncloser;
+  }
+
   void selectNothing() {
     selected = NOTHING;
   }

@@ -77,35 +77,45 @@ public final class UnknownCuts {
   /** The {@link TypeMark} for which a held name's type misses, if it does. */
   public static @Nullable Name awaitedType(Zones zones, Name name, int type) {
     Zone zone = zones.enclosing(name);
-    Name mark =
-        zone == null
-            ? null
-            : typeMark(zones, zone, name.wire(), name.length(), type, new byte[SCRATCH_BYTES]);
-    Verdict verdict = mark == null ? null : requireNonNull(zone).verdict(name);
-    return verdict != null
-            && verdict.kind() == Verdict.Kind.EXISTS
-            && !Admission.has(verdict.records(), type)
-            && !Admission.has(verdict.records(), Type.CNAME)
-        ? mark
-        : null;
+    Verdict verdict = zone == null ? null : zone.verdict(name);
+    if (zone == null
+        || verdict == null
+        || verdict.kind() != Verdict.Kind.EXISTS
+        || Admission.has(verdict.records(), type)
+        || Admission.has(verdict.records(), Type.CNAME)) {
+      return null;
+    }
+    int encloser = Wildcards.encloser(zone, name, verdict);
+    return typeMark(
+        zones, zone, name.wire(), name.length(), encloser, type, new byte[SCRATCH_BYTES]);
   }
 
   /**
    * The mark that keeps the zone from denying a type at a name, if one does. A name that is to
    * become an alias may get any type.
    *
+   * @param encloser the length of the name above the wildcard that answers this one, or 0
    * @param scratch of {@link #SCRATCH_BYTES}
    */
   static @Nullable Name typeMark(
-      Zones zones, Zone zone, byte[] name, int length, int type, byte[] scratch) {
+      Zones zones, Zone zone, byte[] name, int length, int encloser, int type, byte[] scratch) {
     if (type == Type.SOA || type == Type.ANY) {
       return null;
     }
     System.arraycopy(name, 0, scratch, TypeMark.BYTES, length);
     int end = TypeMark.BYTES + length;
-    for (int at = 0; length - at >= zone.apex().length(); at += name[at] + 1) {
-      // The marks of the type and of an alias, with the names below and, at the name, without.
-      for (int form = 0; form < (at == 0 ? 4 : 2); form++) {
+    int owner = 0;
+    if (encloser > 0 && encloser <= length - 2) {
+      // The wildcard's name takes the place of the one that it stands for.
+      owner = length - encloser - 2;
+      scratch[TypeMark.BYTES + owner] = 1;
+      scratch[TypeMark.BYTES + owner + 1] = '*';
+    }
+    for (int at = owner;
+        length - at >= zone.apex().length();
+        at += scratch[TypeMark.BYTES + at] + 1) {
+      // The marks of the type and of an alias, with the names below and, at the owner, without.
+      for (int form = 0; form < (at == owner ? 4 : 2); form++) {
         TypeMark.write(scratch, at, form % 2 == 0 ? type : Type.CNAME, form < 2);
         List<Caveat> caveats = zones.caveatsAt(scratch, at, end);
         for (int i = 0; i < caveats.size(); i++) {

@@ -14,10 +14,12 @@ final class Wildcards {
     if (verdict.kind() != Verdict.Kind.EXISTS) {
       return 0;
     }
-    if (!zone.whole()) {
-      return verdict.wildcardEncloser();
-    }
-    int from = zone.encloser(name.wire(), name.length(), new Node());
-    return from == 0 ? 0 : name.length() - from;
+    return zone.whole() ? encloser(zone, name.wire(), name.length()) : verdict.wildcardEncloser();
+  }
+
+  /** The same for a name that a whole zone answers. */
+  static int encloser(Zone whole, byte[] name, int length) {
+    int from = whole.encloser(name, length, new Node());
+    return from == 0 ? 0 : length - from;
   }
 }

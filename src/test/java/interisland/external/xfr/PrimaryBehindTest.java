@@ -109,7 +109,7 @@ class PrimaryBehindTest {
     assertThat(rig.lacking.get(EARTH))
         .containsExactlyInAnyOrder(
             TypeMark.of(Name.of("www.earth."), Type.MX, false),
-            TypeMark.of(Name.of("apps.earth."), Type.TXT, true));
+            TypeMark.of(Name.of("*.apps.earth."), Type.TXT, false));
   }
 
   @Test

@@ -40,14 +40,22 @@ final class Asker {
   }
 
   Answer.Status status(String name) {
-    return Lookup.answer(island.zones(), Name.of(name), Type.A, sea.now()).status();
+    return status(name, Type.A);
+  }
+
+  Answer.Status status(String name, int type) {
+    return Lookup.answer(island.zones(), Name.of(name), type, sea.now()).status();
   }
 
   Answer.Status ask(String name) {
-    Answer.Status status = status(name);
+    return ask(name, Type.A);
+  }
+
+  Answer.Status ask(String name, int type) {
+    Answer.Status status = status(name, type);
     if (status == Answer.Status.MISS) {
       Requester host = new Requester(InetAddress.getLoopbackAddress(), "host" + asked++);
-      var _ = desk.issue(host, Name.of(name), Type.A, false);
+      var _ = desk.issue(host, Name.of(name), type, false);
     }
     return status;
   }

@@ -144,6 +144,29 @@ class CaveatsTest {
     assertThat(settled(name)).containsOnly(OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Type.MX, Type.CNAME})
+  void aWildcardsLackingTypeMissesOnlyWhereThatWildcardAnswers(int added) {
+    String own = "own.apps." + SHOP;
+    String made = "a.b.apps." + SHOP;
+    earth.update(SHOP, List.of(), List.of(own));
+    lack(TypeMark.of(Name.of("*.apps." + SHOP), added, false).toString());
+    assertThat(List.of(own, made)).flatMap(this::settled).containsOnly(OK);
+    assertThat(mailOf(own)).containsOnly(Answer.Status.NODATA);
+    assertThat(mailOf(made)).containsOnly(MISS);
+    all.forEach(asker -> asker.ask(made, Type.MX));
+    sea.run(SETTLE_MS);
+    assertThat(openTickets()).containsOnly(1L);
+
+    lack();
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(mailOf(made)).containsOnly(Answer.Status.NODATA);
+  }
+
+  private List<Answer.Status> mailOf(String name) {
+    return all.stream().map(asker -> asker.status(name, Type.MX)).toList();
+  }
+
   @Test
   void underACaveatAtItsApexAZoneAnswersWhatItHasAndAZoneBelowStillDenies() {
     earth.add("lab." + SHOP, List.of());
