@@ -68,6 +68,13 @@ public final class UnknownCuts {
             : restsOnLack(zones, zone, name, verdict, listed));
   }
 
+  /** Whether a wildcard answers the name, for those who do not see the hidden zones. */
+  public static boolean isFromWildcard(Zones zones, Name name, Predicate<Name> hidden) {
+    Zone zone = answering(zones, name, hidden);
+    Verdict verdict = zone == null ? null : zone.verdict(name);
+    return verdict != null && Wildcards.encloser(requireNonNull(zone), name, verdict) > 0;
+  }
+
   /** Whether the name lies under a caveat, so that its origin may leave a request unanswered. */
   public static boolean isUnderCaveat(Zones zones, Name name) {
     Zone zone = answering(zones, name, _ -> false);

@@ -5,6 +5,9 @@ import static interisland.zone.lookup.Answer.Status.NXDOMAIN;
 import static interisland.zone.lookup.Answer.Status.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Turn;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
@@ -165,6 +168,23 @@ class CaveatsTest {
 
   private List<Answer.Status> mailOf(String name) {
     return all.stream().map(asker -> asker.status(name, Type.MX)).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWildcardsNameIsParkedOnlyForAnIslandThatSaysItHeedsTheCaveat(boolean old) {
+    Name name = Name.of("www.db.apps." + SHOP);
+    lack("db.apps." + SHOP);
+    ByteWriter message = new ByteWriter().u8(NameRequest.Message.TAG).varint(sea.now()).varint(1);
+    message.raw(NameRequest.of(NameRequest.Kind.ASK, name, Turn.LAST).toBytes()).u8(0).varint(0);
+    byte[] bytes = (old ? message : message.u8(1)).toBytes();
+
+    luna.island.replica.entry(
+        () -> luna.island.transport.send("earth", Transport.Channel.REQUEST, bytes));
+    sea.run(SETTLE_MS);
+
+    assertThat(luna.island.zone(SHOP).verdict(name) != null).isEqualTo(old);
+    assertThat(luna.status(name.toString())).isEqualTo(MISS);
   }
 
   @Test

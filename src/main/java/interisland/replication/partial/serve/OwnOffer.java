@@ -21,9 +21,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An origin's own zones, as far as other islands may know of them. */
+/**
+ * An origin's own zones, as far as other islands may know of them.
+ *
+ * @param parksWildcards whether a wildcard's name waits for a caveat. A hub at 0.7 would stop a
+ *     whole zone for such a request.
+ */
 record OwnOffer(
-    StateContext replica, Ledger ledger, ZoneLists lists, Supplier<NameResolver> resolvers)
+    StateContext replica, Ledger ledger, ZoneLists lists, Supplier<NameResolver> resolvers, boolean parksWildcards)
     implements Offer {
   @Override
   public String origin() {
@@ -50,7 +55,7 @@ record OwnOffer(
 
   @Override
   public boolean isClosed(Name name) {
-    return lists.isClosed(name);
+    return lists.isClosed(name) && (parksWildcards || !lists.isClosedOnlyToWildcard(name));
   }
 
   @Override
