@@ -81,4 +81,4 @@ Withholding every fetched name failed real ones: a miss of `shop.com` failed the
 
 A held miss that ends in NXDOMAIN disarms the guard, since the search list is then right to go on.
 
-**Cost.** Outside names have no mark, nor have names that were fetched from an origin at 0.7, until they change or are fetched again. A search domain among those can lead a host to a wildcard's address. The brief's promise to answer a held name comes first. A query that an overloaded gateway drops unread arms nothing.
+**Cost.** Outside names have no mark, nor have names that were fetched from an origin at 0.7, until that origin is upgraded and heard. A search domain among those can lead a host to a wildcard's address. The brief's promise to answer a held name comes first. A query that an overloaded gateway drops unread arms nothing.

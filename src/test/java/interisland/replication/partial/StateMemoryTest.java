@@ -99,6 +99,7 @@ class StateMemoryTest {
           NAME_COUNT,
           WISH_COUNT,
           HUB_VERSION,
+          WILDCARDS_NOTED,
           PIN_COUNT,
           ROOM,
           MEMBER_ROOMS,
