@@ -87,6 +87,6 @@ A caveat now stops every answer that rests on the absence which it names. So a w
 | The types that a verdict speaks for, as for outside names | Whole replicas have no verdicts, and each would change without a serial. |
 | A label of five bytes in front of the name (`TypeMark`) | Chosen. Nothing else changes, and 0.7 passes it on as a name that nobody asks for. |
 
-Each type is folded to the apex by itself, past 1,000 names. So a version that adds AAAA to every name stops only the denials of AAAA.
+Names that are folded to the apex bring a mark of the type ANY, which stops that zone's wildcards. Each type is folded to the apex by itself, past 1,000 names. So a version that adds AAAA to every name stops only the denials of AAAA.
 
 The origin still answers a request for a name that lacks a type, since its other types are right. So an island whose reply overtakes the list denies that type, marked stale, until the list comes. A version that could not be copied names no types.

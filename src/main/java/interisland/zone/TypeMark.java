@@ -1,5 +1,6 @@
 package interisland.zone;
 
+import org.xbill.DNS.Type;
 import interisland.dns.Name;
 import java.util.Arrays;
 
@@ -30,6 +31,11 @@ public final class TypeMark {
     System.arraycopy(name.wire(), 0, wire, BYTES, name.length());
     write(wire, 0, type, withNamesBelow);
     return Name.adopt(wire);
+  }
+
+  /** The mark that goes with a caveat which was folded to an apex, and stops the zone's wildcards. */
+  public static Name ofWildcards(Name apex) {
+    return of(apex, Type.ANY, true);
   }
 
   /** Writes the label at an offset. */

@@ -3,6 +3,7 @@ package interisland.external.xfr;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toCollection;
 
+import interisland.zone.Verdict;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -142,6 +143,7 @@ final class RefusedVersions {
   private static List<Name> added(Zone ours, Zone theirs, Zones zones) {
     // Names, and each type, are folded apart, so that many of one kind stop no other answers.
     Map<Name, SortedSet<Name>> byKind = new TreeMap<>();
+    boolean underWildcard = false;
     for (Name name : theirs.names()) {
       for (Name caveat : caveatsFor(ours, name, theirs.at(name))) {
         Zone around = zones.enclosing(caveat);
@@ -151,6 +153,7 @@ final class RefusedVersions {
           if (kind.size() <= MAX_NAMES) {
             kind.add(caveat);
           }
+          underWildcard |= !ours.exists(name) && Objects.requireNonNull(ours.verdict(name)).kind() == Verdict.Kind.EXISTS;
         }
       }
     }
@@ -160,6 +163,9 @@ final class RefusedVersions {
           int room = TypeMark.is(folded) ? 2 * MAX_NAMES - caveats.size() : MAX_NAMES;
           caveats.addAll(kind.size() <= Math.min(room, MAX_NAMES) ? kind : List.of(folded));
         });
+    if (underWildcard && byKind.getOrDefault(ours.apex(), new TreeSet<>()).size() > MAX_NAMES) {
+      caveats.add(TypeMark.ofWildcards(ours.apex()));
+    }
     return caveats;
   }
 

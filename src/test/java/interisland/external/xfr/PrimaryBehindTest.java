@@ -4,6 +4,7 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
 import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
@@ -164,6 +165,20 @@ class PrimaryBehindTest {
     assertThat(rig.lacking.get(EARTH).contains(EARTH)).isEqualTo(marked == 1);
     rig.rewind("earth.");
     assertThat(rig.lacking).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apps.earth., true", "earth., false"})
+  void andItsWildcardsStopIfOneStandsForAnyOfThem(String parent, boolean stop) {
+    String wildcard = "*.apps.earth. 60 IN A 10.0.0.9";
+    rig.serve("earth.", 11, wildcard);
+    rig.notifyOf("earth.");
+    var added = IntStream.range(0, 1001).mapToObj(i -> "h" + i + "." + parent + " 60 IN A 10.0.0.1");
+    rig.serve("earth.", 9, Stream.concat(Stream.of(wildcard), added).toArray(String[]::new));
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking.get(EARTH))
+        .hasSameElementsAs(
+            stop ? List.of(EARTH, TypeMark.of(EARTH, Type.ANY, true)) : List.of(EARTH));
   }
 
   @Test

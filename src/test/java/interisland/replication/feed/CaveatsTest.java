@@ -261,6 +261,24 @@ class CaveatsTest {
   }
 
   @Test
+  void aCaveatThatIsFoldedStillStopsAWildcard() {
+    String name = "z10000.apps." + SHOP;
+    earth.island.replica.entry(
+        () ->
+            IntStream.rangeClosed(0, 10_000)
+                .mapToObj(i -> "z" + i + ".apps." + SHOP)
+                .forEach(apex -> setLacking(apex, apex)));
+    sea.run(SETTLE_MS);
+    assertThat(settled(name)).containsOnly(MISS);
+    assertThat(settled("www." + SHOP)).containsOnly(OK);
+
+    earth.island.replica.entry(() -> setLacking(name));
+    sea.run(SETTLE_MS);
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(name)).containsOnly(OK);
+  }
+
+  @Test
   void pastTenThousandTheZoneAboveDeniesNothingUntilTheRestHaveCome() {
     earth.island.replica.entry(
         () ->

@@ -1,5 +1,6 @@
 package interisland.replication.feed.registry;
 
+import java.util.stream.Stream;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.dns.Name;
@@ -77,7 +78,7 @@ public final class Caveats {
   public void set(Reason reason, Name apex, Collection<Name> names) {
     Key key = new Key(reason, apex);
     List<Name> old = rows(reason).getOrDefault(apex, List.of());
-    List<Name> next = names.stream().map(this::place).distinct().sorted().toList();
+    List<Name> next = names.stream().flatMap(this::place).distinct().sorted().toList();
     if (next.equals(old)) {
       return;
     }
@@ -154,15 +155,18 @@ public final class Caveats {
     return changes;
   }
 
-  private Name place(Name name) {
+  private Stream<Name> place(Name name) {
     if (byName.size() < MAX_APART || byName.containsKey(name)) {
-      return name;
+      return Stream.of(name);
     }
     Zone around = context.editor().snapshot().enclosing(name);
-    Deed deed = registry.tenures.deeds().of(name);
-    return around != null
-        ? TypeMark.foldedTo(around.apex(), name)
-        : deed != null ? deed.suffix() : name;
+    if (around == null) {
+      Deed deed = registry.tenures.deeds().of(name);
+      return Stream.of(deed != null ? deed.suffix() : name);
+    }
+    return TypeMark.is(name) || name.equals(around.apex())
+        ? Stream.of(TypeMark.foldedTo(around.apex(), name))
+        : Stream.of(around.apex(), TypeMark.ofWildcards(around.apex()));
   }
 
   private void index(Row row) {
