@@ -1,8 +1,8 @@
 package interisland.zone;
 
-import org.xbill.DNS.Type;
 import interisland.dns.Name;
 import java.util.Arrays;
+import org.xbill.DNS.Type;
 
 /**
  * The name of a {@link Caveat} which says that a zone lacks one type. It is one label below the
@@ -33,7 +33,9 @@ public final class TypeMark {
     return Name.adopt(wire);
   }
 
-  /** The mark that goes with a caveat which was folded to an apex, and stops the zone's wildcards. */
+  /**
+   * The mark that goes with a caveat which was folded to an apex, and stops the zone's wildcards.
+   */
   public static Name ofWildcards(Name apex) {
     return of(apex, Type.ANY, true);
   }

@@ -3,12 +3,12 @@ package interisland.external.xfr;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toCollection;
 
-import interisland.zone.Verdict;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Admission;
 import interisland.zone.TypeMark;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.time.Duration;
@@ -153,7 +153,9 @@ final class RefusedVersions {
           if (kind.size() <= MAX_NAMES) {
             kind.add(caveat);
           }
-          underWildcard |= !ours.exists(name) && Objects.requireNonNull(ours.verdict(name)).kind() == Verdict.Kind.EXISTS;
+          underWildcard |=
+              !ours.exists(name)
+                  && Objects.requireNonNull(ours.verdict(name)).kind() == Verdict.Kind.EXISTS;
         }
       }
     }

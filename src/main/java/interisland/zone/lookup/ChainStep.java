@@ -145,7 +145,9 @@ final class ChainStep {
 
   /** The length of the name above the wildcard that made what was read, or 0. */
   int encloser(Zone of) {
-    return of.whole() && node.isWildcard() ? Wildcards.encloser(of, name, length) : wildcardEncloser;
+    return of.whole() && node.isWildcard()
+        ? Wildcards.encloser(of, name, length)
+        : wildcardEncloser;
   }
 
   void selectNothing() {

@@ -166,13 +166,16 @@ public final class UnknownCuts {
       Zones zones, Zone zone, Name name, Verdict verdict, Predicate<Name> counts) {
     int encloser = Wildcards.encloser(zone, name, verdict);
     return verdict.kind() == Verdict.Kind.ABSENT
-        || (encloser > 0 && (hasCaveat(zones, zone, name.wire(), name.length(), encloser, counts) || stopsWildcards(zones, zone, name, counts)));
+        || (encloser > 0
+            && (hasCaveat(zones, zone, name.wire(), name.length(), encloser, counts)
+                || stopsWildcards(zones, zone, name, counts)));
   }
 
   private static boolean stopsWildcards(Zones zones, Zone zone, Name name, Predicate<Name> counts) {
     Name mark = TypeMark.ofWildcards(zone.apex());
     return zones.caveatsAt(mark.wire(), 0, mark.length()).stream()
-        .anyMatch(each -> hasSay(zones, zone, name.wire(), name.length(), each) && counts.test(mark));
+        .anyMatch(
+            each -> hasSay(zones, zone, name.wire(), name.length(), each) && counts.test(mark));
   }
 
   private static boolean isUnsafe(Zones zones, Zone zone, Verdict.Kind kind, byte[] name) {

@@ -595,7 +595,9 @@ final class Walk {
             && UnknownCuts.doubts(zones, zone, kind, link.name, link.length))
         || (kind == Kind.EXISTS
             && link.lacks(type)
-            && UnknownCuts.typeMark(zones, zone, link.name, link.length, link.encloser(zone), type, scratch) != null);
+            && UnknownCuts.typeMark(
+                    zones, zone, link.name, link.length, link.encloser(zone), type, scratch)
+                != null);
   }
 
   private void note(Zone zone, ChainStep link) {

@@ -4,7 +4,6 @@ import static interisland.external.xfr.Rig.EARTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
 import interisland.KnownLimit;
 import interisland.dns.Name;
 import interisland.origin.suffixes.Resume;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,7 +173,8 @@ class PrimaryBehindTest {
     String wildcard = "*.apps.earth. 60 IN A 10.0.0.9";
     rig.serve("earth.", 11, wildcard);
     rig.notifyOf("earth.");
-    var added = IntStream.range(0, 1001).mapToObj(i -> "h" + i + "." + parent + " 60 IN A 10.0.0.1");
+    var added =
+        IntStream.range(0, 1001).mapToObj(i -> "h" + i + "." + parent + " 60 IN A 10.0.0.1");
     rig.serve("earth.", 9, Stream.concat(Stream.of(wildcard), added).toArray(String[]::new));
     rig.notifyOf("earth.");
     assertThat(rig.lacking.get(EARTH))

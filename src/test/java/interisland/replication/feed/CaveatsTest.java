@@ -6,11 +6,11 @@ import static interisland.zone.lookup.Answer.Status.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.ByteWriter;
-import interisland.replication.partial.wire.NameRequest;
-import interisland.replication.partial.wire.Turn;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.TypeMark;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;

@@ -38,7 +38,8 @@ class UnknownFieldsTest {
             5,
             List.of(NameRequest.of(NameRequest.Kind.ASK, WWW, Turn.LAST)),
             64,
-            List.of(0, 7, 0xffffff), true);
+            List.of(0, 7, 0xffffff),
+            true);
     var reply = new Reply(1, 5, true, List.of(SECTION, SECTION), List.of(WWW));
     var late = new LateReply(1, 2, 3, List.of(SECTION), 4);
 

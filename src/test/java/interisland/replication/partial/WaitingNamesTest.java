@@ -66,7 +66,8 @@ class WaitingNamesTest {
     String ticket = mars.ask("www.earth");
     world.settle();
     NameRequest forget = new NameRequest(NameRequest.Kind.FORGET, name, apex, Turn.LAST);
-    byte[] message = new NameRequest.Message(world.clock.now(), List.of(forget), 0, null, false).toBytes();
+    byte[] message =
+        new NameRequest.Message(world.clock.now(), List.of(forget), 0, null, false).toBytes();
     mars.replica.entry(() -> mars.transport.send("earth", Transport.Channel.REQUEST, message));
     world.settle();
     assertThat(mars.isAnswered(ticket)).isFalse();

@@ -1,6 +1,5 @@
 package interisland.replication.feed.registry;
 
-import java.util.stream.Stream;
 import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.dns.Name;
@@ -27,6 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * This island's own {@linkplain Caveat caveats}. Each is kept for some zone and some reason. Other

@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  *     whole zone for such a request.
  */
 record OwnOffer(
-    StateContext replica, Ledger ledger, ZoneLists lists, Supplier<NameResolver> resolvers, boolean parksWildcards)
+    StateContext replica,
+    Ledger ledger,
+    ZoneLists lists,
+    Supplier<NameResolver> resolvers,
+    boolean parksWildcards)
     implements Offer {
   @Override
   public String origin() {
