@@ -2,7 +2,7 @@
   www.shop.earth. has an A record of its own, and no AAAA, in both versions. Mars hears of that version, and its link then fails.
 Fault: For the whole blackout, and at Earth too, the AAAA lookup of www, and of every other name with records of its own, gets SERVFAIL.
   With --alias the wildcard becomes a CNAME, and all types fail.
-Right: NODATA, as in both versions, and as at 4e555b16f. No wildcard speaks for a name that exists.
+Right: NODATA, as in both versions, and as in 0.7. No wildcard speaks for a name that exists.
 Promises: B1, B19, S1.
 Cause: RefusedVersions.caveatsFor marks a wildcard's new type "with the names below", and UnknownCuts.typeMark applies that to every name.
 With --control the version gives the AAAA record to another name. Run from the root of a checkout, with BIND. Exits 1 while the fault is there."""
