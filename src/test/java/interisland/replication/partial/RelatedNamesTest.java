@@ -169,7 +169,7 @@ class RelatedNamesTest {
           byte[] body = sent.bytes();
           return sent.channel() == Channel.REQUEST && body[0] == NameRequest.Message.TAG
               ? new StreamMessage(
-                  sent.from(), sent.to(), sent.channel(), Arrays.copyOf(body, body.length - 2))
+                  sent.from(), sent.to(), sent.channel(), Arrays.copyOf(body, body.length - 3))
               : sent;
         };
     fetch("corp.earth");
