@@ -8,6 +8,7 @@ import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Admission;
 import interisland.zone.TypeMark;
+import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.time.Duration;
@@ -142,6 +143,7 @@ final class RefusedVersions {
   private static List<Name> added(Zone ours, Zone theirs, Zones zones) {
     // Names, and each type, are folded apart, so that many of one kind stop no other answers.
     Map<Name, SortedSet<Name>> byKind = new TreeMap<>();
+    boolean underWildcard = false;
     for (Name name : theirs.names()) {
       for (Name caveat : caveatsFor(ours, name, theirs.at(name))) {
         Zone around = zones.enclosing(caveat);
@@ -151,6 +153,9 @@ final class RefusedVersions {
           if (kind.size() <= MAX_NAMES) {
             kind.add(caveat);
           }
+          underWildcard |=
+              !ours.exists(name)
+                  && Objects.requireNonNull(ours.verdict(name)).kind() == Verdict.Kind.EXISTS;
         }
       }
     }
@@ -160,6 +165,9 @@ final class RefusedVersions {
           int room = TypeMark.is(folded) ? 2 * MAX_NAMES - caveats.size() : MAX_NAMES;
           caveats.addAll(kind.size() <= Math.min(room, MAX_NAMES) ? kind : List.of(folded));
         });
+    if (underWildcard && byKind.getOrDefault(ours.apex(), new TreeSet<>()).size() > MAX_NAMES) {
+      caveats.add(TypeMark.ofWildcards(ours.apex()));
+    }
     return caveats;
   }
 
@@ -171,8 +179,7 @@ final class RefusedVersions {
     Set<Integer> added = records.stream().map(Rr::type).collect(toCollection(TreeSet::new));
     ours.at(name).forEach(record -> added.remove(record.type()));
     added.remove(Type.SOA);
-    Name owner = name.isWildcard() ? name.parent() : name;
-    return added.stream().map(type -> TypeMark.of(owner, type, name.isWildcard())).toList();
+    return added.stream().map(type -> TypeMark.of(name, type, false)).toList();
   }
 
   private static @Nullable Name topOfAddition(Zone ours, Name name, List<Rr> records) {
