@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,7 +110,7 @@ class PrimaryBehindTest {
     assertThat(rig.lacking.get(EARTH))
         .containsExactlyInAnyOrder(
             TypeMark.of(Name.of("www.earth."), Type.MX, false),
-            TypeMark.of(Name.of("apps.earth."), Type.TXT, true));
+            TypeMark.of(Name.of("*.apps.earth."), Type.TXT, false));
   }
 
   @Test
@@ -164,6 +165,21 @@ class PrimaryBehindTest {
     assertThat(rig.lacking.get(EARTH).contains(EARTH)).isEqualTo(marked == 1);
     rig.rewind("earth.");
     assertThat(rig.lacking).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apps.earth., true", "earth., false"})
+  void andItsWildcardsStopIfOneStandsForAnyOfThem(String parent, boolean stop) {
+    String wildcard = "*.apps.earth. 60 IN A 10.0.0.9";
+    rig.serve("earth.", 11, wildcard);
+    rig.notifyOf("earth.");
+    var added =
+        IntStream.range(0, 1001).mapToObj(i -> "h" + i + "." + parent + " 60 IN A 10.0.0.1");
+    rig.serve("earth.", 9, Stream.concat(Stream.of(wildcard), added).toArray(String[]::new));
+    rig.notifyOf("earth.");
+    assertThat(rig.lacking.get(EARTH))
+        .hasSameElementsAs(
+            stop ? List.of(EARTH, TypeMark.of(EARTH, Type.ANY, true)) : List.of(EARTH));
   }
 
   @Test

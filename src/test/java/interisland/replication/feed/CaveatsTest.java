@@ -5,9 +5,12 @@ import static interisland.zone.lookup.Answer.Status.NXDOMAIN;
 import static interisland.zone.lookup.Answer.Status.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Turn;
 import interisland.zone.TypeMark;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
@@ -144,6 +147,46 @@ class CaveatsTest {
     assertThat(settled(name)).containsOnly(OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Type.MX, Type.CNAME})
+  void aWildcardsLackingTypeMissesOnlyWhereThatWildcardAnswers(int added) {
+    String own = "own.apps." + SHOP;
+    String made = "a.b.apps." + SHOP;
+    earth.update(SHOP, List.of(), List.of(own));
+    lack(TypeMark.of(Name.of("*.apps." + SHOP), added, false).toString());
+    assertThat(List.of(own, made)).flatMap(this::settled).containsOnly(OK);
+    assertThat(mailOf(own)).containsOnly(Answer.Status.NODATA);
+    assertThat(mailOf(made)).containsOnly(MISS);
+    all.forEach(asker -> asker.ask(made, Type.MX));
+    sea.run(SETTLE_MS);
+    assertThat(openTickets()).containsOnly(1L);
+
+    lack();
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(mailOf(made)).containsOnly(Answer.Status.NODATA);
+  }
+
+  private List<Answer.Status> mailOf(String name) {
+    return all.stream().map(asker -> asker.status(name, Type.MX)).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWildcardsNameIsParkedOnlyForAnIslandThatSaysItHeedsTheCaveat(boolean old) {
+    Name name = Name.of("www.db.apps." + SHOP);
+    lack("db.apps." + SHOP);
+    ByteWriter message = new ByteWriter().u8(NameRequest.Message.TAG).varint(sea.now()).varint(1);
+    message.raw(NameRequest.of(NameRequest.Kind.ASK, name, Turn.LAST).toBytes()).u8(0).varint(0);
+    byte[] bytes = (old ? message : message.u8(1)).toBytes();
+
+    luna.island.replica.entry(
+        () -> luna.island.transport.send("earth", Transport.Channel.REQUEST, bytes));
+    sea.run(SETTLE_MS);
+
+    assertThat(luna.island.zone(SHOP).verdict(name) != null).isEqualTo(old);
+    assertThat(luna.status(name.toString())).isEqualTo(MISS);
+  }
+
   @Test
   void underACaveatAtItsApexAZoneAnswersWhatItHasAndAZoneBelowStillDenies() {
     earth.add("lab." + SHOP, List.of());
@@ -215,6 +258,24 @@ class CaveatsTest {
     earth.island.order(new FeedCommand.Publish(Archipelago.patterns(SHOP), List.of()));
     sea.run(130_000);
     assertThat(settled(NEW)).containsOnly(MISS);
+  }
+
+  @Test
+  void aCaveatThatIsFoldedStillStopsAWildcard() {
+    String name = "z10000.apps." + SHOP;
+    earth.island.replica.entry(
+        () ->
+            IntStream.rangeClosed(0, 10_000)
+                .mapToObj(i -> "z" + i + ".apps." + SHOP)
+                .forEach(apex -> setLacking(apex, apex)));
+    sea.run(SETTLE_MS);
+    assertThat(settled(name)).containsOnly(MISS);
+    assertThat(settled("www." + SHOP)).containsOnly(OK);
+
+    earth.island.replica.entry(() -> setLacking(name));
+    sea.run(SETTLE_MS);
+    assertThat(openTickets()).containsOnly(0L);
+    assertThat(settled(name)).containsOnly(OK);
   }
 
   @Test
