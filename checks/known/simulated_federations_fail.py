@@ -13,7 +13,6 @@ SOUND_SEED = 1
 KINDS = {
     "heavy-load-outlasts-the-limit": (42001204, "never reaches"),
     "slow-link-keeps-its-alarm": (42000454, "link-lossy"),
-    "wait-for-a-hub-begins-early": (40002402, "taken again within an hour"),
     "unused-date-is-too-late": (40002800, "too late"),
     "fetched-checkpoint-has-no-copies": (40003109, "without its second copies"),
 }

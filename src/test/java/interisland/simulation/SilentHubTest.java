@@ -30,6 +30,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** An outpost has Earth's feed from a hub, and a slower way to Earth through a relay. */
@@ -220,6 +221,25 @@ class SilentHubTest {
     miss("c.earth.");
     runHours(2);
     assertThat(source()).isEqualTo("earth");
+  }
+
+  /** The hub is left at several moments between two steps of the island's agreed time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2500, 5000, 7500})
+  void aHubThatWasLeftIsAvoidedForAWholeHour(int laterMs) {
+    world = new World(blueprint(List.of(), List.of(), Hours.ALWAYS), 1).start();
+    world.site("outpost").machines().forEach(each -> sources(each).trust(Set.of("hub")));
+    miss("a.earth.");
+    runHours(1);
+    world.run(laterMs);
+    assertThat(source()).isEqualTo("hub");
+
+    world.space.direction("outpost", "hub").down = true;
+    miss("b.earth.");
+    assertThat(world.runUntil(() -> source().equals("earth"), 60_000)).isTrue();
+
+    assertThat(sources(world.site("outpost").machines().getFirst()).report("earth").whyNoHub())
+        .isEqualTo("hub was left, and is tried again in 60 min");
   }
 
   /** Each change of source asks for every held name again. */

@@ -16,9 +16,6 @@ import java.util.Map;
 final class SourceChanges {
   private static final long LOOK_MS = 100;
 
-  /** An island counts its hour from the log's time, which lags by up to this much real time. */
-  private static final long LOG_LAG_MS = 10_000;
-
   private record Way(String island, String origin, String source) {}
 
   /**
@@ -86,7 +83,7 @@ final class SourceChanges {
     }
     lastUsedAt.put(was, before.at);
     Long left = way.source.equals(way.origin) ? null : lastUsedAt.get(way);
-    if (left != null && now.at - left < World.HOUR - LOG_LAG_MS * world.speed) {
+    if (left != null && now.at - left < World.HOUR) {
       int returns = earlyReturns.merge(way, 1, Integer::sum);
       referee.require(
           returns <= 1 + now.upheavals,

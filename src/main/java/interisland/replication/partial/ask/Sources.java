@@ -366,7 +366,9 @@ public final class Sources {
     long now = replica.elapsed();
     if (cause != SwitchCause.PLAN && state.willing != null) {
       state.failures = now - state.since > Holdings.DAY_MS ? 0 : state.failures;
-      state.directUntil = now + (HOUR_MS << Math.min(state.failures++, MOST_DOUBLINGS));
+      // The agreed time moves in steps, and the clock that ends the wait does not.
+      long leftAt = Math.max(now, replica.preciseElapsed());
+      state.directUntil = leftAt + (HOUR_MS << Math.min(state.failures++, MOST_DOUBLINGS));
     }
     // An answer may still come to an inquiry that has had none.
     state.candidate = state.willing == null ? state.candidate : null;
