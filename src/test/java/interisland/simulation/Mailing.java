@@ -2,6 +2,7 @@ package interisland.simulation;
 
 import interisland.dns.Name;
 import interisland.external.resolver.OutsideCommand;
+import interisland.replication.partial.PinnedNames;
 import interisland.replication.partial.wire.Related;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.Zone;
@@ -89,13 +90,18 @@ final class Mailing implements Story {
     for (Site site : zones.world.sites()) {
       Machine machine = site.voters().getFirst();
       for (String label : PINNED) {
-        if (machine.gateway().island().partials().pinnedNames() > 0
-            && SideZones.lookUp(machine, name(label)).status() == Answer.Status.MISS) {
+        if (SideZones.lookUp(machine, name(label)).status() == Answer.Status.MISS
+            && hasPin(machine)) {
           return Optional.of(Invariant.PIN_STAYS + ": " + machine + " lacks " + name(label));
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Another story may have pinned other names. */
+  private boolean hasPin(Machine machine) {
+    return !PinnedNames.read(machine.gateway().island().partials(), apex, apex).names().isEmpty();
   }
 
   private boolean hasZone() {
