@@ -1,5 +1,5 @@
-"""Input: One seed of the simulation for each kind of failure that has no test of its own.
-Fault: Each seed breaks an invariant. journal/checks-of-0.7.md says what is known of it.
+"""Input: One seed of the simulation for each kind of failure that is still open.
+Fault: Each seed breaks an invariant. journal/checks-of-0.7.md or journal/bugs says what is known of it.
 Right: Every seed passes.
 A change of behaviour reshuffles the seeds, so one that passes may only need replacing.
 --control runs a sound seed. Run from the root of a checkout. Exits 1 while every fault is there."""
@@ -15,6 +15,7 @@ KINDS = {
     "slow-link-keeps-its-alarm": (42000454, "link-lossy"),
     "unused-date-is-too-late": (40002800, "too late"),
     "fetched-checkpoint-has-no-copies": (40003109, "without its second copies"),
+    "split-after-a-set-back": (7400014, "has lost"),
 }
 
 
