@@ -258,7 +258,7 @@ final class Sessions implements Transport.Reader {
       case Control.AskPapers question ->
           new MissingPapers(context, registry.get()).answer(from, question);
       case Control.NoPapers answer -> new MissingPapers(context, registry.get()).hear(from, answer);
-      case Control.Dismissed _ -> new LastApplied(context, registry.get()).waiveAll(origin::equals);
+      case Control.Dismissed _ -> new LastApplied(context, registry.get()).dismissed(origin);
       case Control.HandedOn(var strands) ->
           strands.forEach(
               each ->

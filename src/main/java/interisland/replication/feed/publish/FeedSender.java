@@ -36,6 +36,7 @@ import interisland.zone.journal.Ledger;
 import interisland.zone.journal.Step;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -656,7 +657,7 @@ public final class FeedSender {
         feed.own
             ? new Breaks(context.store())
                 .of(feed, moves.stream().map(FeedCommand.Move::id).toList())
-            : null;
+            : Collections.emptySortedMap(); // which sets this hub apart from one at 0.7
     return new Pipeline.Plan(
         lane,
         feed.heartbeat.version(),

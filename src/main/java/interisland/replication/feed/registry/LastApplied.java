@@ -33,6 +33,7 @@ public record LastApplied(Context context, Registry registry) {
   /**
    * A version, and the listing under which the replica last took a copy.
    *
+   * @param listed {@link ListedAt#UNKNOWN} if the replica left it under release 0.7
    * @param waived whether an order has allowed a gap after it
    */
   public record Mark(String origin, ListedAt listed, int serial, byte[] digest, boolean waived) {}
@@ -51,9 +52,18 @@ public record LastApplied(Context context, Registry registry) {
     int serial = Serials.of(requireNonNull(zone.soa()));
     byte[] digest = zone.head().digest();
     if (stored == null) {
-      return new Mark(feed.origin, present(feed, apex), serial, digest, false);
+      ListedAt listed = hasLeftListing(feed, apex) ? ListedAt.UNKNOWN : present(feed, apex);
+      return new Mark(feed.origin, listed, serial, digest, false);
     }
     return new Mark(stored.origin, stored.listed, serial, digest, stored.waived);
+  }
+
+  /** Whether the zone has a newer listing than its replica. Release 0.7 stored no mark then. */
+  private static boolean hasLeftListing(Feed feed, Name apex) {
+    Listing listing = feed.catalog.get(apex);
+    return listing != null
+        && feed.holdings.get(listing.id()) == null
+        && !feed.forks.isCarried(apex);
   }
 
   /** The place of the zone in an origin's list as it is now. */
@@ -113,6 +123,21 @@ public record LastApplied(Context context, Registry registry) {
         .map(Zone::apex)
         .forEach(apexes::add);
     apexes.stream().filter(apex -> holders(apex).anyMatch(chosen)).forEach(this::waive);
+  }
+
+  /** This island was dismissed from the origin's feed. A deed to that origin may be on its way. */
+  public void dismissed(String origin) {
+    waiveAll(origin::equals);
+    registry.settings.dismissedFrom.add(origin);
+  }
+
+  /**
+   * Whether the zone has moved since its mark, by way of an island that once dismissed this one.
+   */
+  public boolean mayHaveMissedDismissal(Name apex, Mark mark) {
+    return holders(apex)
+        .filter(island -> !island.equals(mark.origin))
+        .anyMatch(registry.settings.dismissedFrom::contains);
   }
 
   /** The islands that may have had transactions which follow the zone's mark. */

@@ -79,6 +79,14 @@ public final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public boolean dismissedAreTold;
 
+    /** False in a row of release 0.7. See {@link UnguardedPast}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean guardsSkips;
+
+    /** The origins whose feeds this island has been dismissed from. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<String> dismissedFrom = new TreeSet<>();
+
     /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Long, Long> restoredBeats = new TreeMap<>();
@@ -164,6 +172,7 @@ public final class Registry {
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     settings.dismissedAreTold |= saved == null;
+    settings.guardsSkips |= saved == null;
     hidden = new Choice(settings.hidden);
     lineages = new Lineages(context.store());
     SortedMap<String, FeedRow> rows = new TreeMap<>();
@@ -304,6 +313,7 @@ public final class Registry {
     }
     claims.review(replicas, serving);
     new EndedSessions(context, this).tellUnrecorded();
+    new UnguardedPast(context, this).settle();
     moves.removeReleased();
     moves.finishEntry(replicas);
     inEntry.values().forEach(this::dropPlaceholders);

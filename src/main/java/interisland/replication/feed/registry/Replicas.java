@@ -338,9 +338,10 @@ public final class Replicas {
   /** Stops following a zone's history. What is held of it ages from here on. */
   void letGo(Feed feed, Listing listing) {
     long id = listing.id();
-    Holding holding = feed.holdings.remove(id);
+    Holding holding = feed.holdings.get(id);
     if (holding != null) {
       marks().note(listing.apex());
+      var _ = feed.holdings.remove(id);
       feed.seals.dropMarks(id, holding.marksFrom(), Long.MAX_VALUE);
       stopClock(feed, listing.apex());
       Zone zone = context.zone(listing.apex());

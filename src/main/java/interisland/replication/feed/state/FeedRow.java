@@ -225,6 +225,9 @@ public final class FeedRow {
   @JsonInclude(NON_NULL)
   Gaps.@Nullable Gap lastSkip;
 
+  @JsonInclude(NON_DEFAULT)
+  boolean oldHub;
+
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean keepsSpareCopies;
 }

@@ -40,6 +40,15 @@ public final class Gaps {
     return row.refusedCopies.remove(id) != null;
   }
 
+  /** Whether the last copy from a hub was of release 0.7, which tells of no dismissal. */
+  public boolean hasOldHub() {
+    return row.oldHub;
+  }
+
+  public void noteHub(boolean old) {
+    row.oldHub = old;
+  }
+
   /** The last copy that was taken in spite of its gap. */
   public @Nullable Gap lastTaken() {
     return row.lastSkip;

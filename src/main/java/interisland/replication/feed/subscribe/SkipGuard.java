@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An order at this island waives the zone's {@linkplain LastApplied mark}. One at an origin is a
  * {@linkplain Breaks break}, which must be later than the mark. Without either, a hub is gone
- * round, and the origin's copy is refused. If the origin cannot tell, as at 0.7, the copy is taken
- * and an alarm says so. It runs only while a command is applied.
+ * round, and the origin's copy is refused. Where an order may have gone unheard, as with an island
+ * at 0.7, the copy is taken and an alarm says so. It runs only while a command is applied.
  */
 record SkipGuard(Context context, Registry registry) {
   /** If the copy may not be installed, the session must be abandoned. */
@@ -32,18 +32,26 @@ record SkipGuard(Context context, Registry registry) {
     LastApplied marks = new LastApplied(context, registry);
     LastApplied.Mark mark = marks.of(apex);
     ListedAt present = marks.present(feed, apex);
+    boolean fromHub = !feed.session.isWith(feed.origin);
+    if (fromHub) {
+      feed.gaps.noteHub(breaks == null);
+    }
     if (mark == null || !leavesGap(mark, copy) || isOrdered(feed, listing, mark, present)) {
       return true;
     }
-    if (!feed.session.isWith(feed.origin)) {
+    if (fromHub) {
       return false;
     }
     ListedAt last = breaks == null ? ListedAt.UNKNOWN : breaks.getOrDefault(listing.id(), present);
-    if (last.isAfter(mark.listed())) {
+    boolean placed = !mark.listed().equals(ListedAt.UNKNOWN);
+    if (placed && last.isAfter(mark.listed())) {
       return true;
     }
     var gap = new Gaps.Gap(apex, mark.serial(), serial(copy), context.replica().time());
-    if (last.equals(ListedAt.UNKNOWN)
+    if (!placed
+        || last.equals(ListedAt.UNKNOWN)
+        || feed.gaps.hasOldHub()
+        || marks.mayHaveMissedDismissal(apex, mark)
         || !marks.holders(apex).allMatch(registry.topology()::isIsland)) {
       feed.gaps.noteTaken(gap);
       return true;

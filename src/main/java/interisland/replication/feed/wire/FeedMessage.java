@@ -313,7 +313,7 @@ public sealed interface FeedMessage {
    * The ends of full copies. Small zones have no other parts, and so travel together.
    *
    * @param breaks by zone, its last {@linkplain interisland.replication.feed.registry.Breaks
-   *     break}, unless that is its present listing. They are null from a hub, or an origin at 0.7
+   *     break}, unless that is its present listing. A hub gives none, and at 0.7 they are null
    */
   record CopyEnds(List<Sealed<CopyEnd>> groups, @Nullable SortedMap<Long, ListedAt> breaks)
       implements FeedMessage {
