@@ -144,7 +144,11 @@ class UnsureGuardTest extends AbsentSubscriber {
 
   private static FeedMessage.@Nullable CopyEnds copyEnds(StreamMessage sent) {
     byte[] body = isOfSession(sent) ? FeedEnvelope.decode(sent.bytes()).body() : new byte[0];
-    return body.length > 0 && body[0] == FeedMessage.COPIES && FeedMessage.decode(body) instanceof FeedMessage.CopyEnds ends ? ends : null;
+    return body.length > 0
+            && body[0] == FeedMessage.COPIES
+            && FeedMessage.decode(body) instanceof FeedMessage.CopyEnds ends
+        ? ends
+        : null;
   }
 
   private void assertMarsReportsTheSkip(Island origin) {
