@@ -11,7 +11,7 @@
 | `hide`, `zone add`, `rewind` or a restore, under the same deed | the zone has a new listing |
 | the same, in a move | the origin's copy names the last such listing, the *break*, which papers hand on |
 
-Any other copy is refused under `zone-stopped`, until `refill`. A hub is gone round first. A copy is taken under `serials-skipped` if the break is unknown or an island that had the zone was removed. It is unknown at an origin of 0.7, after a giver of 0.7, and while papers are missing.
+Any other copy is refused under `zone-stopped`, until `refill`. A hub is gone round first. A copy is taken under `serials-skipped` if the break is unknown or an island that had the zone was removed. It is unknown at an origin of 0.7, after a giver of 0.7, and while papers are missing. So it is taken where an order may have gone unheard: behind a hub at 0.7, after a new listing that came at 0.7, and after a move to an island that has dismissed the subscriber.
 
 | option | verdict |
 |---|---|

@@ -1,9 +1,13 @@
 # A taker that is upgraded in a move skips serials with no alarm
 
-**Found by** the independent check of moves, with `checks/known/taker_upgraded_in_move_skips_unreported.py`.
+**Found by** the independent check of moves, with `checks/mended/moves/taker_upgraded_in_move_skips_unreported.py`.
 
 **How it showed.** A taker at 0.7 acknowledges updates under a closed suffix, is upgraded, and opens it. A subscriber at 0.8 skips those serials with no alarm.
 
 **Cause.** 0.7 noted neither where the followers start nor a break, and no break means that an order made the gap.
 
-**Not mended. The plan:** at the switch, give an unknown break to each own zone that has moved here and has no listing.
+**Fix.** At its first entry, an upgraded island gives an unknown break to each zone that has followers, or was added ahead of its papers (`UnguardedPast`). The subscriber then raises `serials-skipped`.
+
+**Cost.** Only the silence is mended. The serials that the taker made at 0.7 under the closed suffix are still skipped: finding their start in the history was not tried.
+
+**Test.** `UnsureGuardTest.aGapAtATakerThatWasUpgradedInTheMoveIsReported`.

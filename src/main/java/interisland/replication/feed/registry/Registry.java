@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -85,7 +86,7 @@ public final class Registry {
 
     /** The origins whose feeds this island has been dismissed from. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedSet<String> dismissedFrom = new TreeSet<>();
+    NavigableSet<String> dismissedFrom = new TreeSet<>();
 
     /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
