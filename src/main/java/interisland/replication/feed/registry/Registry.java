@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -78,6 +79,14 @@ public final class Registry {
     /** Whether every dismissed island was among the orphans. Release 0.5 told none of them. */
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public boolean dismissedAreTold;
+
+    /** False in a row of release 0.7. See {@link UnguardedPast}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean guardsSkips;
+
+    /** The origins whose feeds this island has been dismissed from. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    NavigableSet<String> dismissedFrom = new TreeSet<>();
 
     /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -164,6 +173,7 @@ public final class Registry {
     byte[] saved = context.store().get(FeedTable.SETTINGS.key().toBytes());
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     settings.dismissedAreTold |= saved == null;
+    settings.guardsSkips |= saved == null;
     hidden = new Choice(settings.hidden);
     lineages = new Lineages(context.store());
     SortedMap<String, FeedRow> rows = new TreeMap<>();
@@ -304,6 +314,7 @@ public final class Registry {
     }
     claims.review(replicas, serving);
     new EndedSessions(context, this).tellUnrecorded();
+    new UnguardedPast(context, this).settle();
     moves.removeReleased();
     moves.finishEntry(replicas);
     inEntry.values().forEach(this::dropPlaceholders);
