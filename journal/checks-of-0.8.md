@@ -20,8 +20,10 @@ Three independent checks took the core, the clients and the limits of size. Eigh
 | held names and memory | 2 of the mends, 1 older | 1 mended. Open: [an ended override](bugs/ended_override_fails_name_at_other_islands.md), [first names from 0.7](bugs/first_names_of_07_count_as_preloaded.md) |
 | the mends of the first four rows | 2 of the mends, and 3 mends that fell short | 4 mended, and one mend undone |
 
-**These late mends are not finished, since no independent check has tried them:** the steps that are held during a comparison, the relay's refusal of shared packets and the alarm for tickets, the back-off after a NOTIFY, the names that change zones, the emptied stamps, the repeated requests, and the late mends of the guard against skips. The last mends of wildcards had 20 minutes.
-The relay's, the names', the requests' and the guard's change replicated state, and the stamps' changes storage. They have had no second reader.
+The last mends of wildcards had a check of a quarter of an hour. It found that [a hub at 0.7 behind a newer one](bugs/new_hub_parks_wildcard_name_for_old_hub.md) still freezes a zone.
+
+**These late mends are not finished, since no independent check has tried them on real processes:** the steps that are held during a comparison, the relay's refusal of shared packets and the alarm for tickets, the back-off after a NOTIFY, the names that change zones, the emptied stamps, the repeated requests, the wait for a hub, and the late mends of the guard against skips.
+A second reader has read those that change replicated state or storage, and found [an old waiver](bugs/old-waiver.md).
 
 ### Runs
 
@@ -40,6 +42,7 @@ The relay's, the names', the requests' and the guard's change replicated state, 
 | the history checker, P3 | A call without a stamp got 409 for a delay of the gateway's own. It now gets 503. |
 | the history checker, P7 | A mend asked twice for some names. It was mended. |
 | `HttpPortIT` | The same refusal as P3, on starved cores. See below. |
+| `StoredLabSwitchIT`, with the sample of 0.7 | [`upgrade` took the last 0.7 for the newest program](bugs/upgrade-ends-at-the-last-0.7.md), and met a closed port. That was mended, last of all, and has no deterministic test or independent check. |
 | `SimulationTest`, seeds 17 and 131 | Seed 17 was a real lost name, and was mended. In seed 131 one story took another's pins for its own. |
 
 ### Checks that were changed
@@ -76,11 +79,14 @@ The relay's, the names', the requests' and the guard's change replicated state, 
 | `DamagedFolderTest`, `RequesterTest`, `ValidatedNamesIT`, `SeveralSwitchesIT` | More cases. | stricter |
 | `StartReserveTest` | It calls `look`, so no test shows `poll` growing a real reserve. | as strict |
 | `SecondaryLimitsTest`, once `AdmissionTest` | The limits that keep secondaries going now hold for updates alone, since they stopped zones that 0.7 had taken. Only scripts show that an update meets them. | **looser** in reach |
-| `ordered_gap_stops_zone` | Its default is now the upgraded origin, and the old default is `--removed`. | not read |
-| `notifies_use_up_patience` | It became `notifies_lengthen_the_wait_for_a_busy_primary`. A zone that stays behind is now a failure, and not a missing verdict. | not read |
-| `EverySerialTest` (two), `ScriptedDialer` | Renamed, each with one more fault, since the early IXFR uses one up. | not read |
-| `PrimaryBehindTest.norAreTheTypes…`, `RelatedNamesTest.anIslandOfAnEarlierVersion…`, `failed_first_copy_takes_wildcard_names --control` | The mark stands at the wildcard, and a request has one more byte. The control demands the name's own address again. | not read |
-| the simulation's `Mailing` | It asks whether its own name is pinned, and not whether any is. | not read |
+| `checks/record`, `damaged_blob_file_enters_checkpoints`, `passing_zone_reaches_secondary_whole`, the seeds of `simulated_federations_fail` | These came with 47f2fd86d, the last work on 0.7. The judge times a silence by all replies, and fails a run that met no case. The script of damage writes less, so that no checkpoint is due. | not read again |
+| the scripts and tests of upgrades | They expect format 8 and version 0.8, and pass through 0.7. | the same |
+| `StoredLabSwitchIT`, `StoredBackupIT` | They wait for an unasked switch before `upgrade`. No assertion changed. | not read. They no longer give the order during that switch |
+| `ordered_gap_stops_zone` | Its default is now the upgraded origin, and the old default is `--removed`. | as strict, but no list runs `--removed` or `--old-hub` |
+| `notifies_use_up_patience` | It became `notifies_lengthen_the_wait_for_a_busy_primary`. A zone that stays behind is now a failure, and not a missing verdict. | as strict |
+| `EverySerialTest` (two), `ScriptedDialer` | Renamed, each with one more fault, since the early IXFR uses one up. | as strict |
+| `PrimaryBehindTest.norAreTheTypes…`, `RelatedNamesTest.anIslandOfAnEarlierVersion…`, `failed_first_copy_takes_wildcard_names --control` | The mark stands at the wildcard, and a request has one more byte. The control demands the name's own address again. | as strict |
+| the simulation's `Mailing` | It asks whether its own name is pinned, and not whether any is. | as strict |
 
 ### Not done
 
@@ -89,6 +95,7 @@ The relay's, the names', the requests' and the guard's change replicated state, 
 - **The simulation has no invariant** for AD, for a primary's journal, for the room for names, or for filling disks. Those have fixed tests alone.
 - **Some tests were not seen to fail** without their mend: those of memory, `OversizedStepTest`, the new ones of `EverySerialTest` and `InboxHoldsTest`, the restore in `FullDiskIT`, the clock at `resume`, and the 503. Their scripts or the history checker were. The dry run's mend has only its script.
 - `RouteMemoryIT` has one size, and lists 13 routes as untried. `StateMemoryTest` walks only the partial tables.
+- Several new fault scripts repeat each other's set-up, by up to 60 lines.
 - `checks/record/rich_judge.py` still excuses the part of M4 that is mended.
 
 ### Leads that nobody has followed
@@ -103,4 +110,6 @@ The relay's, the names', the requests' and the guard's change replicated state, 
 - A relay with 6 MiB free once never reclaimed its dead rows.
 - Twice, the status of a gateway that answered listed no zones.
 - By reading, a hand-over into a smaller resolver can trim preloaded names, and an inbox's second reader still restarts the wait if it lacks a name too.
+- By reading, a relay's refused packet may never be split past 200 refused flows or on a one-way link, and a split that cannot be stored repeats with no back-off.
+- By reading, the outposts of a hub that is removed and added again may stop a zone needlessly.
 - `Supersede` has not met a change of leader, or a subscriber at 0.7.

@@ -1,6 +1,6 @@
 # A long history ended a gateway
 
-`long_history_listing_kills_gateway.py`. The independent check of limits found it.
+`long_history_listing_kills_gateway.py`. The independent check of limits found it. `long_history_exhausts_heap` is the same bug.
 
 **How it showed.** `history --limit 1000` of large transactions ran a gateway of 512 MiB out of heap.
 

@@ -21,13 +21,16 @@ public enum Launcher {
   LAST_0_7("last-0.7"),
   NEWEST("the newest program");
 
+  /** The header by which the last 0.7 makes itself known in {@code /healthz}. */
+  public static final String HEADER_OF_0_7 = "Interisland-Keeps-Format";
+
   /** The headers by which the last 0.4 to 0.7 make themselves known in {@code /healthz}. */
   public static final List<String> EARLIER_HEADERS =
       List.of(
           "Interisland-Format",
           "Interisland-Awaits-Format",
           "Interisland-Runs-Format",
-          "Interisland-Keeps-Format");
+          HEADER_OF_0_7);
 
   private final String title;
 
@@ -73,6 +76,11 @@ public enum Launcher {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while " + title + " ran " + arguments[0]);
     }
+  }
+
+  /** Runs a command line with this process's input and output, and gives its exit status. */
+  public int runInView(String... arguments) throws IOException, InterruptedException {
+    return new ProcessBuilder(command(arguments)).inheritIO().start().waitFor();
   }
 
   /** The standard output of a command line, whether or not that succeeds. */

@@ -74,7 +74,7 @@ final class Commands {
           EmulatorCommand.class,
           RehearseCommand.class);
 
-  private static final Set<String> FOR_ANY_VERSION = Set.of("lookup", "update");
+  private static final Set<String> FOR_ANY_VERSION = Set.of("upgrade", "lookup", "update");
 
   private Commands() {}
 

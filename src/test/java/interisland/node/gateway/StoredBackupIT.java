@@ -26,6 +26,7 @@ class StoredBackupIT {
       RunningLab lab = stored.lab();
       lab.command("lab", "start", "orbiter").ok();
       lab.restart("earth-1");
+      StoredLab.awaitUnaskedSwitch(sample, lab, "earth");
       lab.command("upgrade", "--island=earth").ok();
       lab.command("upgrade", "--island=orbiter").ok();
 

@@ -124,17 +124,21 @@ record StoredLab(RunningLab lab, Promised promised) implements AutoCloseable {
 
   static void awaitUnaskedSwitch(Path sample, RunningLab lab, String island) throws IOException {
     if (switchesUnasked(sample)) {
-      eventually(
-          () ->
-              assertThat(
-                      lab.endpoints()
-                          .client(island)
-                          .get("/v1/status")
-                          .body()
-                          .path("version")
-                          .asString())
-                  .matches("0\\.8\\..*"));
-      lab.awaitAnswering(island + "-1");
+      awaitLastSwitch(lab, island);
     }
+  }
+
+  static void awaitLastSwitch(RunningLab lab, String island) throws IOException {
+    eventually(
+        () ->
+            assertThat(
+                    lab.endpoints()
+                        .client(island)
+                        .get("/v1/status")
+                        .body()
+                        .path("version")
+                        .asString())
+                .matches("0\\.8\\..*"));
+    lab.awaitAnswering(island + "-1");
   }
 }

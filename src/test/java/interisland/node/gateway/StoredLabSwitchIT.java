@@ -20,9 +20,12 @@ class StoredLabSwitchIT {
       eventually(() -> lab.lab().setLinkDown("earth", "orbiter", true));
       lab.command("lab", "start", "orbiter").ok();
       lab.restart("tharsis-1", "earth-1");
+      StoredLab.awaitUnaskedSwitch(sample, lab, "tharsis");
+      StoredLab.awaitUnaskedSwitch(sample, lab, "earth");
 
       lab.command("upgrade").ok();
-      lab.awaitAnswering("tharsis-1", "earth-1");
+      StoredLab.awaitLastSwitch(lab, "tharsis");
+      StoredLab.awaitLastSwitch(lab, "earth");
       assertThat(lab.lab().folder().resolve("orbiter/data/store")).exists();
       stored.checkPromises();
       assertThat(status(stored.client("earth"), "log.tharsis.")).isEqualTo("nxdomain");

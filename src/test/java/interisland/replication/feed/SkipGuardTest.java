@@ -2,6 +2,7 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.dtn.directory.DirectoryCommand;
 import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
@@ -124,6 +125,23 @@ class SkipGuardTest extends AbsentSubscriber {
 
     sea.awaitEqual(FARM, earth, mars);
     assertThat(mars.alarms()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("old-waiver")
+  void aDismissalThatLeftNoGapAllowsNoLaterOne() {
+    startAndCutMarsOff();
+    earth.order(new FeedCommand.Dismiss("mars"));
+    edit(earth, 1);
+    reconnect();
+    edit(earth, 1);
+    sea.awaitEqual(FARM, earth, mars);
+    cutMarsOff();
+    moveAndLoseTheTail();
+    reconnect();
+    sea.run(130_000);
+
+    assertThat(mars.alarms()).as("old-waiver").isNotEmpty();
   }
 
   private void writeMoreThanIsKept() {
