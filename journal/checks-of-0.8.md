@@ -95,6 +95,8 @@ A second reader has read those that change replicated state or storage, and foun
 - **The simulation has no invariant** for AD, for a primary's journal, for the room for names, or for filling disks. Those have fixed tests alone.
 - **Some tests were not seen to fail** without their mend: those of memory, `OversizedStepTest`, the new ones of `EverySerialTest` and `InboxHoldsTest`, the restore in `FullDiskIT`, the clock at `resume`, and the 503. Their scripts or the history checker were. The dry run's mend has only its script.
 - `RouteMemoryIT` has one size, and lists 13 routes as untried. `StateMemoryTest` walks only the partial tables.
+- The input files that mends touched, zone files and lists for `preload`, were not tried in the forms in which people save them, beyond the older tests.
+- Some lines of the README's known issues come from reading, and have no test that is expected to fail: those on a hub at 0.7 that holds a zone whole, a primary that gives no copy, steps that are dropped during a whole transfer, three quarters of the room, the upgraded island in a move, and `upgrade`.
 - Several new fault scripts repeat each other's set-up, by up to 60 lines.
 - `checks/record/rich_judge.py` still excuses the part of M4 that is mended.
 
