@@ -43,6 +43,7 @@ A second reader has read those that change replicated state or storage, and foun
 | the history checker, P7 | A mend asked twice for some names. It was mended. |
 | `HttpPortIT` | The same refusal as P3, on starved cores. See below. |
 | `StoredLabSwitchIT`, with the sample of 0.7 | [`upgrade` took the last 0.7 for the newest program](bugs/upgrade-ends-at-the-last-0.7.md), and met a closed port. That was mended, last of all, and has no deterministic test or independent check. |
+| `SpreadIT` | One of its 22 ranges of ports held 9953, on which `RichLabIT` was listening. That range is no longer drawn. |
 | `SimulationTest`, seeds 17 and 131 | Seed 17 was a real lost name, and was mended. In seed 131 one story took another's pins for its own. |
 
 ### Checks that were changed

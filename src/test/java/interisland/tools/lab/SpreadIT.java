@@ -42,7 +42,8 @@ class SpreadIT {
   @Test
   void hostsMayBeGivenByName() throws Exception {
     Path root = RunningLab.folder("named-hosts");
-    String ports = "--first-port=" + (9100 + ProcessHandle.current().pid() % 22 * 40);
+    // These end below 9953, which RichLabIT's sample needs.
+    String ports = "--first-port=" + (9100 + ProcessHandle.current().pid() % 21 * 40);
     client(root, "lab", "spread", "examples/small.toml", "localhost", ports).ok();
     try {
       host(root, "localhost", "--found").ok();
