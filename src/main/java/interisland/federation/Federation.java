@@ -31,14 +31,16 @@ public record Federation(
     List<Contact> contacts,
     Map<String, Long> versions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Title> titles,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt)
+    implements Register {
   public static final long MAX_VERSION = 1L << 53;
 
   private static final String RETIRED = "retired-";
 
   /** A stored federation leaves out its titles if it has none. */
   public Federation {
-    titles = Objects.requireNonNullElse(titles, List.of());
+    parties = IndexedList.of(Objects.requireNonNull(parties), Party::name);
+    titles = IndexedList.of(Objects.requireNonNullElse(titles, List.of()), Title::suffix);
   }
 
   /** A whole federation. */
@@ -57,10 +59,12 @@ public record Federation(
     this(parties, contacts, Map.of());
   }
 
+  @Override
   public @Nullable Party party(String name) {
-    return parties.stream().filter(party -> party.name().equals(name)).findFirst().orElse(null);
+    return IndexedList.find(parties, name);
   }
 
+  @Override
   public long version(String subject) {
     return versions.getOrDefault(subject, 0L);
   }
@@ -126,8 +130,9 @@ public record Federation(
     return party != null && party.kind() == Party.Kind.ISLAND;
   }
 
+  @Override
   public @Nullable Title title(Name suffix) {
-    return titles.stream().filter(title -> title.suffix().equals(suffix)).findFirst().orElse(null);
+    return IndexedList.find(titles, suffix);
   }
 
   /** Adds what these titles know to ours. */

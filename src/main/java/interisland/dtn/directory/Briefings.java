@@ -124,6 +124,10 @@ final class Briefings {
         .map(account -> account.site);
   }
 
+  boolean hasAccounts() {
+    return !accounts.isEmpty();
+  }
+
   boolean isBriefed(String party) {
     Account account = accounts.get(party);
     return account != null && !account.complete;

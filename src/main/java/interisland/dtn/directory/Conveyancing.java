@@ -124,8 +124,8 @@ final class Conveyancing {
    * either order. So that all still agree, an earlier holder's deed stands too. It can only carry
    * out the authority's offer to another island, and its papers are not believed.
    */
-  static @Nullable String fault(Federation federation, String issuer, Deed deed) {
-    Deed old = federation.deeds().of(deed.suffix());
+  static @Nullable String fault(Draft federation, String issuer, Deed deed) {
+    Deed old = federation.deedOf(deed.suffix());
     Title title = federation.title(deed.suffix());
     if (old == null
         || title == null

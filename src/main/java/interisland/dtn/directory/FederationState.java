@@ -13,6 +13,7 @@ import interisland.federation.Deed;
 import interisland.federation.Excerpt;
 import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Register;
 import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.plan.Routes;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +78,12 @@ final class FederationState {
   private final Map<String, PartyKey> parsed;
 
   /** By neighbour and subject, the tests that end the alarm for a refused statement. Not stored. */
-  private final Map<String, Map<String, Predicate<Federation>>> lacking = new HashMap<>();
+  private final Map<String, Map<String, Predicate<Register>>> lacking = new HashMap<>();
 
   private volatile @Nullable Known known;
 
-  /** What {@link #isRoutine routine} statements have made of the contents, while more follow. */
-  private @Nullable Contents unsaved;
+  /** What a neighbour's statements have made of the federation, while more follow. */
+  private @Nullable Draft unsaved;
 
   /** Loads what the store has, if anything. */
   FederationState(String self, Store store, Curves curves, Alarms alarms, Runnable changed) {
@@ -110,7 +110,7 @@ final class FederationState {
     this.changed = changed;
     log = new StatementLog(store);
     inbox = new DeedInbox(store);
-    briefings = new Briefings(self, store, log, () -> latest().federation());
+    briefings = new Briefings(self, store, log, this::stated);
     byte[] saved = store.get(KEY);
     known = saved == null ? null : index(Cbor.decode(saved, Contents.class));
   }
@@ -199,19 +199,15 @@ final class FederationState {
           Refusal.Reason.CONFLICT,
           self + " was a site, and waits for the whole directory from its headquarters");
     }
-    for (Statement.Body body : bodies) {
-      if (body instanceof Statement.Terms(_, Party entry) && entry != null) {
-        RetiredNumbers.requireFree(store, federation(), entry);
-      }
-    }
+    RetiredNumbers.requireFree(store, federation(), bodies);
     // A party that has lost a suffix to a rival must not get it back when the rival gives it up.
     Set<Party> stated = new HashSet<>(contents().federation().parties());
+    Set<String> subjects = bodies.stream().map(Statement.Body::subject).collect(Collectors.toSet());
     Stream<Statement.Body> losers =
         federation().parties().stream()
             .filter(party -> !stated.contains(party))
             .map(Statement.Terms::of)
-            .filter(
-                terms -> bodies.stream().noneMatch(body -> body.subject().equals(terms.subject())))
+            .filter(terms -> !subjects.contains(terms.subject()))
             .map(Statement.Body.class::cast);
     List<Statement> statements =
         Stream.of(
@@ -294,11 +290,10 @@ final class FederationState {
    */
   void catchUp(List<Statement.Body> bodies, Federation export) {
     requireNotAnothers(export);
-    Contents next = withTitles(contents(), export.titles());
-    List<Statement.Body> newer = Amendments.newer(next.federation(), export);
-    for (Statement.Body body : newer) {
-      next = amended(next, body, export.version(body.subject()));
-    }
+    Draft draft = new Draft(contents().federation().withTitles(export.titles()));
+    List<Statement.Body> newer = Amendments.newer(draft.federation(), export);
+    newer.forEach(body -> draft.apply(body, export.version(body.subject())));
+    Contents next = amended(contents(), draft);
     if (!export.contacts().isEmpty()) { // only a whole export shows who was removed
       next = next.with(Amendments.withRemains(next.federation(), export));
     }
@@ -328,11 +323,9 @@ final class FederationState {
     byte[] mark = store.get(provisional(body.subject()));
     return mark != null
         && (!Arrays.equals(mark, ONLY_TO_ADD)
-            || (body instanceof Statement.Contacts(List<Contact> stated)
-                && new HashSet<>(
-                        PlanChanges.withPlan(
-                            contents().federation(), stated, body.versionIn(federation())))
-                    .containsAll(contents().federation().contacts())));
+            || (body instanceof Statement.Contacts(List<Contact> plan)
+                && new HashSet<>(PlanChanges.withPlan(stated(), plan, body.versionIn(latest())))
+                    .containsAll(stated().contacts())));
   }
 
   private void confirm(String subject) {
@@ -380,15 +373,9 @@ final class FederationState {
   }
 
   private void overrule(Contents before, List<Statement.Body> bodies, Federation source) {
-    Contents next = before;
-    for (Statement.Body body : bodies) {
-      Amendments.requireFreeSuffixes(next.federation(), body);
-      next =
-          amended(
-              next,
-              body,
-              Amendments.overrule(next.federation(), body, source.version(body.subject())));
-    }
+    Draft draft = new Draft(before.federation());
+    bodies.forEach(body -> draft.overrule(body, source.version(body.subject())));
+    Contents next = amended(before, draft);
     List<Title> unmoved =
         Conveyancing.unmoved(
             Amendments.settled(before.federation()), Amendments.settled(next.federation()));
@@ -440,17 +427,16 @@ final class FederationState {
     boolean outbids = log.isOutbidBy(statement, signed);
     boolean logged = !outbids && log.covers(statement.logSubject(), statement.version());
     // Some of several parts may have been rejected, and are judged anew.
-    if (logged && statement.parts().size() == 1 && isKnown(statement).test(latest().federation())) {
+    if (logged && statement.parts().size() == 1 && isKnown(statement).test(latest())) {
       return;
     }
     if (passesOver(neighbour, statement.issuer())) {
       return;
     }
-    Federation before = latest().federation();
-    boolean routine = isRoutine(statement);
-    if (!routine) {
+    if (Stream.of(self, statement.issuer()).anyMatch(this::isAheadOfKeyring)) {
       saveTaken();
     }
+    Federation before = briefings.hasAccounts() ? stated() : null;
     String fault = fault(statement, signed);
     int newsBefore = news.size();
     List<String> rejections = new ArrayList<>();
@@ -461,29 +447,39 @@ final class FederationState {
       clearAlarms(neighbour);
     }
     rejections.forEach(cause -> alarms.raise(REJECTED, neighbour, cause));
-    if (!routine) {
-      saveTaken();
-    }
     boolean rival = statement.body() instanceof Statement.Transfer && news.size() > newsBefore;
     // Even if we had it from a file, those behind us may not have.
     if (rejections.size() < statement.parts().size() && fault == null && (!logged || rival)) {
-      var audiences = briefings.prepare(before, latest().federation(), List.of(statement));
-      log.append(statement, signed, audiences.apply(statement));
+      Audience audience =
+          before == null
+              ? Audience.ALL
+              : briefings.prepare(before, stated(), List.of(statement)).apply(statement);
+      log.append(statement, signed, audience);
     }
+  }
+
+  /** Whether the keyring lacks a change to the party's keys. Only a save renews it. */
+  private boolean isAheadOfKeyring(String name) {
+    return !keysOf(latest(), name).equals(keysOf(federation(), name));
+  }
+
+  private static List<String> keysOf(Register federation, String name) {
+    Party party = federation.party(name);
+    return party == null ? List.of() : party.keys();
   }
 
   /** A neighbour may not know yet that this site holds an excerpt, and send it everything. */
   private boolean passesOver(String neighbour, String party) {
-    Federation known = latest().federation();
+    Register known = latest();
     boolean beyond = known.excerpt() != null && known.party(party) == null;
-    if (beyond && !neighbour.equals(FleetIndex.hubOf(known, self))) {
+    if (beyond && !neighbour.equals(FleetIndex.hubOf(stated(), self))) {
       store.put(PASSED_OVER, new byte[0]);
     }
     return beyond;
   }
 
   private boolean isRemoved(String party) {
-    Federation known = latest().federation();
+    Register known = latest();
     return known.party(party) == null && new Statement.Terms(party, null).versionIn(known) > 0;
   }
 
@@ -499,15 +495,15 @@ final class FederationState {
         && (isRemoved(keys.name()) || passesOver(neighbour, keys.name()))) {
       return;
     }
-    Predicate<Federation> isKnown = isKnown(statement);
+    Predicate<Register> isKnown = isKnown(statement);
     boolean replaces =
-        statement.version() == body.versionIn(latest().federation())
+        statement.version() == body.versionIn(latest())
             && fault == null
             && (outbids || replacesExport(body));
-    if (isKnown.test(latest().federation()) && !replaces) {
+    if (isKnown.test(latest()) && !replaces) {
       if (fault == null
           && body instanceof Statement.Conveyed conveyed
-          && conveyed.deed().equals(federation().deeds().at(conveyed.deed().suffix()))) {
+          && conveyed.deed().equals(draft().deedAt(conveyed.deed().suffix()))) {
         takePapers(statement.issuer(), conveyed, true);
       }
       return;
@@ -519,11 +515,19 @@ final class FederationState {
       }
       throw new Refusal(Refusal.Reason.FORBIDDEN, "'" + body.subject() + "' " + fault);
     }
-    unsaved = requireSelf(amended(latest(), body, statement.version()));
+    if (Statement.partiesOf(body.subject()).equals(List.of(self))) {
+      requireSelf(
+          contents().with(new Draft(stated()).apply(body, statement.version()).federation()));
+    }
+    Deed held =
+        body instanceof Statement.Conveyed conveyed
+            ? draft().deedOf(conveyed.deed().suffix())
+            : null;
+    draft().apply(body, statement.version());
     // Papers are believed only from the island that held the suffix here.
     if (body instanceof Statement.Conveyed conveyed) {
-      String holder = federation().holder(conveyed.deed().suffix());
-      takePapers(statement.issuer(), conveyed, statement.issuer().equals(holder));
+      takePapers(
+          statement.issuer(), conveyed, held != null && statement.issuer().equals(held.holder()));
     }
     confirm(body.subject());
     news.add(body);
@@ -542,8 +546,7 @@ final class FederationState {
   }
 
   /**
-   * Whether the statement is an authority's, and cannot change how an authority's next is judged. A
-   * run of these is saved and indexed once.
+   * Whether the statement is an authority's, and cannot change how an authority's next is judged.
    */
   private boolean isRoutine(Statement statement) {
     return isAuthority(statement.issuer())
@@ -560,23 +563,36 @@ final class FederationState {
   }
 
   boolean isAuthority(String name) {
-    return federation().parties().stream()
-        .anyMatch(party -> party.authority() && party.name().equals(name));
+    Party party = federation().party(name);
+    return party != null && party.authority();
   }
 
-  private Contents latest() {
-    return unsaved != null ? unsaved : contents();
+  private Register latest() {
+    return unsaved != null ? unsaved : contents().federation();
   }
 
+  /** As {@link #latest}, for a reader of all of it. */
+  private Federation stated() {
+    return unsaved != null ? unsaved.federation() : contents().federation();
+  }
+
+  private Draft draft() {
+    if (unsaved == null) {
+      unsaved = new Draft(contents().federation());
+    }
+    return unsaved;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // a draft that took nothing gives what it was made from
   private void saveTaken() {
-    Contents taken = unsaved;
+    Draft taken = unsaved;
     unsaved = null;
-    if (taken != null) {
-      save(taken);
+    if (taken != null && taken.federation() != contents().federation()) {
+      save(amended(contents(), taken));
     }
   }
 
-  private static Predicate<Federation> isKnown(Statement statement) {
+  private static Predicate<Register> isKnown(Statement statement) {
     if (statement.body() instanceof Statement.Conveyed conveyed) {
       return new Statement.Conveyed(conveyed.deed(), new byte[0])::isKnownTo;
     }
@@ -603,7 +619,7 @@ final class FederationState {
     lacking.putIfAbsent(heard, new HashMap<>());
     lacking.forEach(
         (neighbour, subjects) -> {
-          subjects.values().removeIf(isKnown -> isKnown.test(latest().federation()));
+          subjects.values().removeIf(isKnown -> isKnown.test(latest()));
           if (subjects.isEmpty()) {
             alarms.clear(REJECTED, neighbour);
           }
@@ -612,7 +628,7 @@ final class FederationState {
   }
 
   private @Nullable String fault(Statement statement, Statement.Signed signed) {
-    Party issuer = federation().party(statement.issuer());
+    Party issuer = latest().party(statement.issuer());
     String subject = statement.body().subject();
     if (issuer == null || !signed.isBy(issuer.name(), topology().keyring())) {
       return "is not signed with a key that is listed here for " + statement.issuer();
@@ -626,15 +642,15 @@ final class FederationState {
         return "is too large, or is one too many";
       }
       // A deed that has been overtaken changes nothing here, and is only passed on.
-      return conveyed.isKnownTo(federation())
+      return conveyed.isKnownTo(latest())
           ? null
-          : Conveyancing.fault(federation(), issuer.name(), conveyed.deed());
+          : Conveyancing.fault(draft(), issuer.name(), conveyed.deed());
     }
     if (!(statement.body() instanceof Statement.Keys keys && keys.name().equals(issuer.name()))) {
       return "is stated by " + issuer.name() + ", which is no authority";
     }
     // So that an authority, whose versions are times, can always outbid a stolen key.
-    return statement.version() > federation().version(subject) + 1 || log.isFull(subject)
+    return statement.version() > latest().version(subject) + 1 || log.isFull(subject)
         ? "skips a version, or is one too many"
         : null;
   }
@@ -661,34 +677,39 @@ final class FederationState {
     save(next);
   }
 
-  /** Routine statements of one version share their signatures. */
+  /** A run of routine statements of one version shares its signatures. */
   private List<Statement> joined(List<Statement> statements) {
-    if (statements.stream().map(Statement::version).distinct().count() > 1
-        || !statements.stream().allMatch(this::isRoutine)) {
-      return statements;
+    List<List<Statement>> runs = new ArrayList<>();
+    for (Statement statement : statements) {
+      if (runs.isEmpty() || !mayJoin(runs.getLast(), statement)) {
+        runs.add(new ArrayList<>());
+      }
+      runs.getLast().add(statement);
     }
-    return statements.stream()
-        .gather(Gatherers.windowFixed(Statement.Several.MAX_PARTS))
-        .map(Statement::of)
-        .toList();
+    return runs.stream().map(Statement::of).toList();
+  }
+
+  private boolean mayJoin(List<Statement> run, Statement next) {
+    return run.size() < Statement.Several.MAX_PARTS
+        && run.getFirst().version() == next.version()
+        && isRoutine(run.getFirst())
+        && isRoutine(next);
   }
 
   private Contents amended(Contents before, List<Statement> statements) {
-    Contents next = before;
+    Draft draft = new Draft(before.federation());
     for (Statement statement : statements) {
-      Amendments.requireFreeSuffixes(next.federation(), statement.body());
-      next = amended(next, statement.body(), statement.version());
+      draft.requireFreeSuffixes(statement.body());
+      draft.apply(statement.body(), statement.version());
     }
-    return next;
+    return amended(before, draft);
   }
 
-  private Contents amended(Contents before, Statement.Body body, long version) {
-    return amended(before, body, Amendments.apply(before.federation(), body, version));
-  }
-
-  private Contents amended(Contents before, Statement.Body body, Federation after) {
-    boolean ownKeys = body.subject().equals(Statement.Keys.subjectOf(self));
-    return new Contents(after, before.privateKeys(), ownKeys ? 0 : before.switchedAt());
+  private Contents amended(Contents before, Draft draft) {
+    return new Contents(
+        draft.federation(),
+        before.privateKeys(),
+        draft.hasStatedKeysOf(self) ? 0 : before.switchedAt());
   }
 
   private Contents requireSelf(Contents contents) {

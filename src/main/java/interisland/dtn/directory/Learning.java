@@ -12,10 +12,10 @@ import java.util.Set;
 /** Adds to a site's directory what a briefing has that is newer, or that the site lacks. */
 final class Learning {
   private final Federation part;
-  private Federation known;
+  private final Draft known;
 
   private Learning(Federation known, Federation part) {
-    this.known = known;
+    this.known = new Draft(known);
     this.part = part;
   }
 
@@ -30,12 +30,12 @@ final class Learning {
         .sorted(Comparator.comparing(party -> !party.authority()))
         .forEach(learning::take);
     learning.takePlan(Objects.requireNonNullElse(briefing.plan(), Long.MAX_VALUE));
-    return Amendments.withRemains(learning.known, part).withTitles(part.titles());
+    return Amendments.withRemains(learning.known.federation(), part).withTitles(part.titles());
   }
 
   /** A removed party leaves only the version of its terms. */
   private void takeRemovals() {
-    for (Party party : known.parties()) {
+    for (Party party : known.federation().parties()) {
       Statement.Terms removal = new Statement.Terms(party.name(), null);
       if (isNewer(removal) && part.party(party.name()) == null) {
         apply(removal);
@@ -65,7 +65,7 @@ final class Learning {
     if (isNewer(plan)) {
       apply(plan);
     }
-    Set<String> held = PlanChanges.links(known.contacts()).keySet();
+    Set<String> held = PlanChanges.links(known.federation().contacts()).keySet();
     Map<String, Statement.Linked> links = PlanChanges.links(part.contacts());
     PlanChanges.amendments(part).forEach(link -> links.putIfAbsent(link.subject(), link));
     for (Statement.Linked link : links.values()) {
@@ -86,6 +86,6 @@ final class Learning {
   }
 
   private void apply(Statement.Body body) {
-    known = Amendments.apply(known, body, part.version(body.subject()));
+    known.apply(body, part.version(body.subject()));
   }
 }

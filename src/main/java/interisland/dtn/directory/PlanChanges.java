@@ -109,12 +109,6 @@ final class PlanChanges {
         .toList();
   }
 
-  static List<Contact> withLink(List<Contact> before, Statement.Linked link) {
-    return Stream.concat(
-            before.stream().filter(each -> !link.covers(each)), link.contacts().stream())
-        .toList();
-  }
-
   private static Set<String> linksAfter(Federation federation, long version) {
     return federation.versions().entrySet().stream()
         .filter(each -> each.getValue() > version && Statement.Linked.isSubject(each.getKey()))

@@ -9,6 +9,7 @@ import interisland.base.store.Store;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,21 +51,28 @@ final class RetiredNumbers {
   }
 
   /** Refuses a new entry with a retired number, unless that may be its party's own. */
-  static void requireFree(Store store, Federation federation, Party entry) {
-    String prefix = retiredPrefix(entry.number());
-    boolean returns = Statement.Terms.of(entry).versionIn(federation) > 0;
-    if (federation.party(entry.name()) == null
-        && subjects(store, federation)
-            .filter(subject -> subject.startsWith(prefix))
-            .map(mark -> mark.substring(prefix.length()))
-            .anyMatch(owner -> owner.equals(UNNAMED) ? !returns : !owner.equals(entry.name()))) {
-      throw new Refusal(
-          Refusal.Reason.CONFLICT,
-          entry.number()
-              + " was the number of a removed party, and is never given to another. Give "
-              + entry.name()
-              + " a free one, such as "
-              + firstFree(store, federation));
+  static void requireFree(Store store, Federation federation, List<Statement.Body> order) {
+    Map<String, List<String>> marks =
+        subjects(store, federation)
+            .collect(Collectors.groupingBy(it -> it.substring(0, it.indexOf(' ') + 1)));
+    for (Statement.Body body : order) {
+      if (body instanceof Statement.Terms(_, Party entry) && entry != null) {
+        String prefix = retiredPrefix(entry.number());
+        boolean returns = body.versionIn(federation) > 0;
+        if (federation.party(entry.name()) == null
+            && marks.getOrDefault(prefix, List.of()).stream()
+                .map(mark -> mark.substring(prefix.length()))
+                .anyMatch(
+                    owner -> owner.equals(UNNAMED) ? !returns : !owner.equals(entry.name()))) {
+          throw new Refusal(
+              Refusal.Reason.CONFLICT,
+              entry.number()
+                  + " was the number of a removed party, and is never given to another. Give "
+                  + entry.name()
+                  + " a free one, such as "
+                  + firstFree(store, federation));
+        }
+      }
     }
   }
 

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.base.codec.Cbor;
 import interisland.dns.Name;
 import interisland.federation.Deed;
-import interisland.federation.Federation;
 import interisland.federation.Party;
+import interisland.federation.Register;
 import interisland.federation.Title;
 import interisland.federation.plan.Contact;
 import interisland.federation.trust.Keyring;
@@ -28,7 +28,7 @@ record Statement(String issuer, long version, Body body) {
     String subject();
 
     /** The version at which a federation knows its subject. */
-    default long versionIn(Federation federation) {
+    default long versionIn(Register federation) {
       return federation.version(subject());
     }
   }
@@ -93,7 +93,7 @@ record Statement(String issuer, long version, Body body) {
     }
 
     @Override
-    public long versionIn(Federation federation) {
+    public long versionIn(Register federation) {
       return Math.max(federation.version(link), federation.version(PLAN));
     }
 
@@ -116,7 +116,7 @@ record Statement(String issuer, long version, Body body) {
     Title title();
 
     /** Whether the federation has this step, or a deed that has overtaken it. */
-    boolean isKnownTo(Federation federation);
+    boolean isKnownTo(Register federation);
   }
 
   /**
@@ -145,7 +145,7 @@ record Statement(String issuer, long version, Body body) {
     }
 
     @Override
-    public boolean isKnownTo(Federation federation) {
+    public boolean isKnownTo(Register federation) {
       Title known = federation.title(suffix);
       return known != null && known.has(offer) && known.islands().containsAll(title().islands());
     }
@@ -173,7 +173,7 @@ record Statement(String issuer, long version, Body body) {
     }
 
     @Override
-    public boolean isKnownTo(Federation federation) {
+    public boolean isKnownTo(Register federation) {
       Title known = federation.title(deed.suffix());
       return known != null && Objects.equals(known.merge(title()).deed(), known.deed());
     }

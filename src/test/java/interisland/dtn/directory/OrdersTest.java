@@ -119,16 +119,18 @@ class OrdersTest {
 
     List<String> restored = Parties.entry(0).keys();
     relay.take(
-        Amendments.apply(
-            parties.book(0).federation(), new Statement.Keys("p0", restored), parties.now),
+        new Draft(parties.book(0).federation())
+            .apply(new Statement.Keys("p0", restored), parties.now)
+            .federation(),
         own);
 
     assertThat(relay.topology().party("p0").keys()).isEqualTo(restored);
 
     List<String> later = List.of(parties.newKey().publicKey().text());
     relay.take(
-        Amendments.apply(
-            relay.topology().federation(), new Statement.Keys("p0", later), parties.now + 1),
+        new Draft(relay.topology().federation())
+            .apply(new Statement.Keys("p0", later), parties.now + 1)
+            .federation(),
         own);
     relay.take(parties.founded, own);
 
@@ -279,7 +281,7 @@ class OrdersTest {
     var keys =
         List.of(Parties.entry(2).keys().getFirst(), CheapCurves.key("next").publicKey().text());
     directory.found(
-        Amendments.apply(parties.founded, new Statement.Keys("p2", keys), 1),
+        new Draft(parties.founded).apply(new Statement.Keys("p2", keys), 1).federation(),
         List.of(CheapCurves.key("p0")));
     return Parties.entry(2).withKeys(keys);
   }

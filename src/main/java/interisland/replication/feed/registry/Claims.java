@@ -426,8 +426,8 @@ public final class Claims {
     Claim was = before.claim(name);
     if (was == null || was.state() == Claim.State.VACANT) {
       // Nobody's names had no cuts, and local zones have answered so. A founder has no claims yet.
-      return !before.claims().isEmpty()
-          && context.suffixes().local().all().anyMatch(apex -> apex.isWithin(name));
+      return context.suffixes().local().all().anyMatch(apex -> apex.isWithin(name))
+          && !before.claims().isEmpty();
     }
     return was.listed()
         || was.state() == Claim.State.MOVED
