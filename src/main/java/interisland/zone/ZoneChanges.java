@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * What has changed in an island's zones since some moment, in a form that is far quicker to apply
  * than the commands that caused it. The state loop owns it.
  *
- * <p>It is written as a flag and the {@link Origins} if they changed, and then for each zone a
- * kind: removed, with its apex; or edited or replaced, with its {@link Description} and {@link
- * WrittenEntries}.
+ * <p>It is written as a flag (0; 2 and the {@link OriginChanges}; or from 0.7, 1 and all the {@link
+ * Origins}), and then for each zone a kind: removed, with its apex; or edited or replaced, with its
+ * {@link Description} and {@link WrittenEntries}.
  */
 final class ZoneChanges {
   /** Takes on changes that were written. */
   interface Target {
     void setOrigins(Origins origins);
+
+    void changeOrigins(OriginChanges changes);
 
     void remove(Slot slot);
 
@@ -40,16 +42,12 @@ final class ZoneChanges {
   }
 
   private final Map<Slot, Touched> zones = new LinkedHashMap<>();
-  private boolean origins;
+  final OriginChanges origins = new OriginChanges();
   private long bytes;
 
   /** The approximate size of the changes. */
   long bytes() {
     return bytes;
-  }
-
-  void originsChanged() {
-    origins = true;
   }
 
   /** The zone's description changed, or it was removed. */
@@ -75,9 +73,10 @@ final class ZoneChanges {
     if (bytes > ZoneEditor.MAX_CHANGE_BYTES) {
       return null;
     }
-    ByteWriter out = new ByteWriter((int) bytes + USUAL_DESCRIPTION_BYTES).u8(origins ? 1 : 0);
-    if (origins) {
-      Origins.of(now).write(out);
+    ByteWriter out =
+        new ByteWriter((int) bytes + USUAL_DESCRIPTION_BYTES).u8(origins.isEmpty() ? 0 : 2);
+    if (!origins.isEmpty()) {
+      origins.write(out);
     }
     zones.forEach((slot, touched) -> write(slot, touched, now.at(slot), out));
     return out.toBytes();
@@ -85,8 +84,10 @@ final class ZoneChanges {
 
   static void redo(byte[] encoded, Target target, Executor helpers) {
     ByteReader in = new ByteReader(encoded);
-    if (in.u8() == 1) {
-      target.setOrigins(Origins.read(in));
+    switch (in.u8()) {
+      case 1 -> target.setOrigins(Origins.read(in));
+      case 2 -> target.changeOrigins(OriginChanges.read(in));
+      default -> {}
     }
     EntryRedoer entries = new EntryRedoer();
     while (in.remaining() > 0) {

@@ -111,7 +111,8 @@ public interface ZoneEditor {
    */
   void onChange(Consumer<Name> listener);
 
-  void setClaims(List<Claim> claims);
+  /** Null ends the claim at that suffix. */
+  void setClaim(Name suffix, @Nullable Claim claim);
 
   void setCaveat(Caveat caveat, boolean stands);
 

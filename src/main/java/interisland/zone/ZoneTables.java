@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -309,18 +310,24 @@ public final class ZoneTables implements ZoneEditor {
     listener = newListener;
   }
 
-  @Override
+  /** Replaces all claims. */
   public void setClaims(List<Claim> list) {
+    claims.values().forEach(old -> setClaim(old.suffix(), null));
+    list.forEach(claim -> setClaim(claim.suffix(), claim));
+  }
+
+  @Override
+  public void setClaim(Name suffix, @Nullable Claim claim) {
     requireOwner.run();
-    claims = new NameTrie<>();
-    aboveClaims = Ancestors.NONE;
-    for (Claim claim : list) {
-      if (claim.cuts()) {
-        aboveClaims = aboveClaims.with(claim.suffix());
-      }
-      claims = claims.with(claim.suffix(), claim);
+    Claim old = claims.get(suffix.wire(), 0, suffix.length());
+    if (old != null && old.cuts()) {
+      aboveClaims = aboveClaims.without(suffix);
     }
-    changes.originsChanged();
+    if (claim != null && claim.cuts()) {
+      aboveClaims = aboveClaims.with(suffix);
+    }
+    claims = claims.with(suffix, claim);
+    changes.origins.claims.put(suffix, Optional.ofNullable(claim));
     snapshot = null;
   }
 
@@ -336,7 +343,7 @@ public final class ZoneTables implements ZoneEditor {
       here.sort(Comparator.comparing(Caveat::island));
     }
     caveats = caveats.with(name, here.isEmpty() ? null : List.copyOf(here));
-    changes.originsChanged();
+    changes.origins.caveats.put(caveat, stands);
     snapshot = null;
   }
 
@@ -348,7 +355,7 @@ public final class ZoneTables implements ZoneEditor {
       confirmationsShared = false;
     }
     confirmations.put(origin, time);
-    changes.originsChanged();
+    changes.origins.confirmations.put(origin, time);
     snapshot = null;
   }
 
@@ -388,6 +395,11 @@ public final class ZoneTables implements ZoneEditor {
           @Override
           public void setOrigins(Origins origins) {
             take(origins);
+          }
+
+          @Override
+          public void changeOrigins(OriginChanges changed) {
+            changed.applyTo(ZoneTables.this);
           }
 
           @Override

@@ -22,6 +22,11 @@ public final class MemberRooms {
   private final BiFunction<String, Long, Command<?>> command;
   private boolean proposing;
 
+  /** The stored rooms, as of a position in the log. A leader checks them many times a second. */
+  private SortedMap<String, Long> seen = new TreeMap<>();
+
+  private long seenAt = -1;
+
   /** The command, made of a member and its room, must call {@link #set} with them. */
   public MemberRooms(
       StateContext replica, byte[] key, BiFunction<String, Long, Command<?>> command) {
@@ -36,11 +41,14 @@ public final class MemberRooms {
     if (proposing || log.role() == ReplicatedLog.Role.CATCHING_UP || !log.isVoter(log.ownName())) {
       return;
     }
-    SortedMap<String, Long> rooms = read();
-    if (rooms.getOrDefault(log.ownName(), ANY) != own) {
+    if (seenAt != replica.position()) {
+      seen = read();
+      seenAt = replica.position();
+    }
+    if (seen.getOrDefault(log.ownName(), ANY) != own) {
       propose(log.ownName(), own);
     } else if (replica.leads()) {
-      rooms.keySet().stream()
+      seen.keySet().stream()
           .filter(member -> !log.isVoter(member))
           .findFirst()
           .ifPresent(gone -> propose(gone, ANY));

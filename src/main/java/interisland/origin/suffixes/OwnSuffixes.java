@@ -62,6 +62,10 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     /** Rises with every change. */
     long version;
 
+    /** How many of those changes only removed a zone that had moved away. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long departures;
+
     /** Whether the island has ever been paused. */
     boolean restored;
 
@@ -146,6 +150,8 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
           @Override
           public void replaced(Name apex) {
             if (outdated.contains(apex) && ownZone(apex) == null) {
+              state.departures +=
+                  isOurs(apex) || all().stream().anyMatch(it -> it.isWithin(apex)) ? 0 : 1;
               current(apex);
             }
             if (local.has(apex) && ownZone(apex) == null) {
@@ -311,6 +317,16 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return state.version;
   }
 
+  /** As {@link #version}, for the names that this island holds and so may list. */
+  public long listVersion() {
+    return state.version - state.departures;
+  }
+
+  /** Whether the name is among {@link #all}. */
+  public boolean isSuffix(Name name) {
+    return (deeds().at(name) != null || state.closed.on().contains(name)) && isOurs(name);
+  }
+
   /** The suffixes that this island holds, in order. */
   public List<Name> all() {
     Stream<Name> held =
@@ -334,7 +350,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
 
   /** Refuses a name that is not among {@link #all}. */
   public void require(Name suffix) {
-    if (!all().contains(suffix)) {
+    if (!isSuffix(suffix)) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           suffix + " is not among this island's suffixes, which are " + all());

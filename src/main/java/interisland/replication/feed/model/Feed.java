@@ -29,6 +29,7 @@ import interisland.replication.feed.state.RemnantList;
 import interisland.replication.feed.state.ReplacedNames;
 import interisland.replication.feed.state.SeamList;
 import interisland.replication.feed.state.Tails;
+import interisland.replication.feed.state.Told;
 import interisland.replication.feed.state.UpstreamSession;
 import interisland.replication.feed.state.Wants;
 import interisland.replication.feed.wire.Catalog;
@@ -43,6 +44,7 @@ import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
 import interisland.replication.feed.wire.StoredMap;
 import interisland.replication.feed.wire.Timeline;
+import interisland.replication.feed.wire.ZoneRows;
 import interisland.zone.Caveat;
 import interisland.zone.Zone;
 import java.util.Arrays;
@@ -55,6 +57,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,7 @@ public final class Feed {
   public final Inquiries inquiries;
   public final Tails tails;
   public final Followers followers;
+  public final Told told;
   public final Givers givers;
   public final Comparisons comparisons;
   public final ReplacedNames replacedNames;
@@ -129,13 +133,19 @@ public final class Feed {
 
   private final Context context;
   private final FeedRow row;
+  private final ZoneRows zoneRows;
   private final Counter counter;
 
-  public Feed(Context context, Lineages lineages, String origin, FeedRow row) {
+  /**
+   * @param stir hears of each zone whose {@link ZoneRows} change
+   */
+  public Feed(Context context, Lineages lineages, String origin, FeedRow row, Consumer<Name> stir) {
     this.lineages = lineages;
     this.context = context;
     this.origin = origin;
     this.row = row;
+    zoneRows = new ZoneRows(context.store(), FeedTable.FEED_ZONES.key(origin), stir);
+    told = new Told(row, zoneRows);
     counter = new Counter(row);
     heartbeat = new LastHeartbeat(row);
     incoming = new IncomingList(row);
@@ -147,10 +157,10 @@ public final class Feed {
     lanes = new Lanes(row);
     reports = new DueReports(row);
     formerSessions = new FormerSessions(row);
-    forks = new Forks(row);
+    forks = new Forks(row, zoneRows);
     inquiries = new Inquiries(row);
-    tails = new Tails(row);
-    followers = new Followers(row);
+    tails = new Tails(row, zoneRows);
+    followers = new Followers(row, zoneRows);
     givers = new Givers(row);
     comparisons = new Comparisons(row);
     replacedNames = new ReplacedNames(row);
@@ -439,6 +449,7 @@ public final class Feed {
 
   public void flush() {
     context.store().put(FeedTable.FEEDS.key(origin).toBytes(), Cbor.encode(row));
+    zoneRows.flush();
     catalog.flush();
     timeline.flush();
     holdings.flush();

@@ -85,9 +85,13 @@ public final class FeedSubscriber {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedSet<Long> apart = new TreeSet<>();
 
+    /** See {@link interisland.replication.feed.wire.Control.Open#merges}. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean merges;
+
     /** Every field but the collections. */
     private long[] numbers() {
-      long flags = (opening ? 1 : 0) | (suspended ? 2 : 0) | (asks ? 4 : 0);
+      long flags = (opening ? 1 : 0) | (suspended ? 2 : 0) | (asks ? 4 : 0) | (merges ? 8 : 0);
       return new long[] {
         session,
         generation,

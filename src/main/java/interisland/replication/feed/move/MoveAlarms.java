@@ -12,6 +12,7 @@ import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.wire.Context;
 import interisland.zone.Zone;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 
@@ -25,8 +26,9 @@ public record MoveAlarms(Context context, Registry registry) {
   public void check(Sink alarms) {
     checkOutdated(alarms);
     List<Name> awaited =
-        registry.tenures.awaited().keySet().stream()
-            .filter(apex -> !registry.tenures.isReserved(apex))
+        registry.tenures.awaited().entrySet().stream()
+            .filter(each -> !registry.tenures.isReserved(each.getValue()))
+            .map(Map.Entry::getKey)
             .toList();
     if (!awaited.isEmpty()) {
       alarms.raise(
@@ -67,7 +69,7 @@ public record MoveAlarms(Context context, Registry registry) {
       step =
           "Its suffix is here now, but this is not the version that came with it. `zone export` this copy"
               + " if you need it, `zone remove` it, and `zone add` the last island's export";
-    } else if (registry.tenures.state.released.contains(apex)) {
+    } else if (registry.tenures.released.contains(apex)) {
       step =
           ("It goes once %s lists the zone. If it is hidden there, or %1$s will not add it, run"
                   + " `interisland zone remove %s --force` when that island has all that it needs")

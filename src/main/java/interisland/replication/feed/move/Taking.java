@@ -313,7 +313,7 @@ public record Taking(Context context, Registry registry, Hiding hiding) {
     if (registry.tenures.awaited().containsKey(apex)) {
       OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
       serials.inheritSequence(apex, zone.sequence());
-      Tails.Tail tail = registry.takeOwn().tails.all().get(apex);
+      Tails.Tail tail = registry.takeOwn().tails.get(apex);
       if (tail != null && tail.last() == zone.sequence()) {
         serials.expectBack(apex, tail.head()); // 0.6 noted that nowhere else
       }

@@ -284,7 +284,7 @@ public final class FeedSender {
     if (state.epoch != feed.epoch()) {
       // One signed list tells the subscriber of the new epoch. The rest waits for its operator.
       return signed && listSent == Cursor.NONE && (feed.own || state.epoch < feed.epoch())
-          ? bulletin(feed, listSent)
+          ? bulletin(feed, listSent, state.merges)
           : null;
     }
     if (listSent != feed.heartbeat.version()) {
@@ -294,7 +294,7 @@ public final class FeedSender {
       }
       // A subscriber that has heard more than we have, by another way, waits for us.
       return signed && (beat.number() > state.beat || (beat.number() == state.beat && !feed.own))
-          ? bulletin(feed, listSent)
+          ? bulletin(feed, listSent, state.merges)
           : null;
     }
     if (beat.number() < state.beat || resting.contains(subscriber.pipeline)) {
@@ -306,7 +306,7 @@ public final class FeedSender {
     return plan != null ? plan : copies(feed, subscriber, planned, owedCopies, bulkDrained);
   }
 
-  private Pipeline.Plan bulletin(Feed feed, long listSent) {
+  private Pipeline.Plan bulletin(Feed feed, long listSent, boolean merges) {
     List<FeedMessage.Entry> entries = new ArrayList<>();
     for (Catalog.Row row : feed.catalog.changedAfter(listSent)) {
       Listing listing = row.listing();
@@ -321,7 +321,11 @@ public final class FeedSender {
     List<Long> delisted = complete ? List.of() : feed.catalog.delistedAfter(listSent);
     Timeline.News timeline = feed.timeline.since(listSent);
     ListedDeeds deeds = feed.deeds.since(listSent);
-    Resumptions resumptions = feed.heartbeat.resumptions();
+    boolean inPart = merges && !complete && feed.told.hasManyStrands();
+    Resumptions resumptions =
+        !complete && !feed.catalog.isReshapedAfter(listSent)
+            ? Resumptions.NONE
+            : inPart ? feed.told.about(FeedMessage.Entry.apexes(entries)) : feed.told.all().copy();
     var seams = feed.seams.since(listSent, feed.catalog);
     var caveats = feed.caveats.since(listSent);
     SignedHeartbeat beat = feed.heartbeat.signed();
@@ -341,6 +345,7 @@ public final class FeedSender {
               timeline,
               deeds,
               resumptions,
+              inPart,
               seams,
               caveats);
         });

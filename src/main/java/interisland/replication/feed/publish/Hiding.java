@@ -242,7 +242,7 @@ public final class Hiding {
    */
   public void followSuffixes() {
     Registry.Settings settings = registry.get().settings;
-    if (settings.suffixesFollowed != context.suffixes().version()) {
+    if (settings.suffixesFollowed != context.suffixes().listVersion()) {
       relist();
     }
   }
@@ -250,8 +250,9 @@ public final class Hiding {
   /** Brings the list and the replies in step with all that may leave. */
   public void relist() {
     Registry.Settings settings = registry.get().settings;
-    settings.suffixesFollowed = context.suffixes().version();
+    settings.suffixesFollowed = context.suffixes().listVersion();
     registry.get().claims.reviewSoon();
+    registry.get().stirred.stirAll();
     Feed own = registry.get().takeOwn();
     SortedSet<Name> apexes = new TreeSet<>(context.suffixes().all());
     apexes.addAll(context.suffixes().awaiting());

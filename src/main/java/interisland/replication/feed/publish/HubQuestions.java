@@ -136,7 +136,7 @@ public record HubQuestions(Context context, Registry registry) {
     SortedSet<Name> zones = new TreeSet<>(own.followers.zones());
     zones.addAll(own.tails.all().keySet());
     for (Name apex : zones) {
-      Tails.Tail tail = own.tails.all().get(apex);
+      Tails.Tail tail = own.tails.get(apex);
       SortedSet<String> keys = new TreeSet<>(own.followers.of(apex));
       keys.addAll(tail == null ? Set.of() : tail.islands().keySet());
       keys.stream()

@@ -142,7 +142,7 @@ public record Partings(Context context, Registry registry) {
 
         own.followers.set(listing.apex(), Cursor.NONE, otherIslands());
       }
-      Tails.Tail tail = own.tails.all().get(listing.apex());
+      Tails.Tail tail = own.tails.get(listing.apex());
       if (tail != null
           && !listing.hasMoved()
           && own.catalog.get(listing.id()) == null
@@ -198,7 +198,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   private void keepTail(Zone zone, long first, Strand strand, SortedMap<String, Long> holders) {
-    Tails.Tail old = registry.takeOwn().tails.all().get(zone.apex());
+    Tails.Tail old = registry.takeOwn().tails.get(zone.apex());
     if (old != null && (old.withdrawn() || !old.strand().goesOnIn(strand.began()))) {
       dropTail(zone.apex());
     }
@@ -218,7 +218,7 @@ public record Partings(Context context, Registry registry) {
   /** Notes how a tail that ended in a move leads to the transactions after this sequence. */
   private void noteBreak(Name apex, long from) {
     Tails tails = registry.takeOwn().tails;
-    Tails.Tail old = tails.all().get(apex);
+    Tails.Tail old = tails.get(apex);
     String taker = old == null ? null : old.taker();
     if (old == null || taker == null) {
       return;
@@ -261,17 +261,33 @@ public record Partings(Context context, Registry registry) {
       }
     }
     noteWithdrawals();
-    Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
-    kept()
-        .forEach(
-            place ->
-                (place.id() == Control.Place.UNLISTED ? told.tails() : told.firstCopies())
-                    .put(place.apex(), place.sequence()));
-    told.firstCopies()
-        .keySet()
-        .forEach(
-            apex -> told.strands().put(apex, requireNonNull(own.followers.strand(apex)).began()));
-    own.heartbeat.noteResumptions(told);
+  }
+
+  /**
+   * At the end of a log entry, brings the tails, and what the list tells of them and of first
+   * copies, up to date.
+   */
+  public void reviewStirred() {
+    noteWithdrawals();
+    Feed own = registry.takeOwn();
+    Stream.concat(
+            Stream.of(own.tails.all().navigableKeySet(), own.followers.liveZones()),
+            own.told.zones().stream())
+        .flatMap(zones -> registry.stirred.among(zones).stream())
+        .distinct()
+        .toList()
+        .forEach(this::tell);
+  }
+
+  private void tell(Name apex) {
+    Feed own = registry.takeOwn();
+    Control.Place tail = keptTail(apex);
+    Control.Place first = keptFirstCopy(apex);
+    own.told.set(
+        apex,
+        tail == null ? null : tail.sequence(),
+        first == null ? null : first.sequence(),
+        first == null ? null : requireNonNull(own.followers.strand(apex)).began());
   }
 
   /** The strand of a zone that is listed. It goes on if only the serial has changed in a move. */
@@ -294,22 +310,25 @@ public record Partings(Context context, Registry registry) {
   /** The ends of the tails, and the first versions, that other islands may know of. */
   List<Control.Place> kept() {
     Feed own = registry.takeOwn();
-    List<Control.Place> places = new ArrayList<>();
-    own.tails
-        .all()
-        .forEach(
-            (apex, tail) -> {
-              if (mayLeave(apex)) {
-                places.add(Control.Place.inTail(apex, reach(apex, tail)));
-              }
-            });
-    for (Name apex : own.followers.zones()) {
-      Listing listing = own.catalog.get(apex);
-      if (listing != null && own.followers.first(apex) != Cursor.NONE) {
-        places.add(new Control.Place(apex, listing.id(), own.followers.first(apex)));
-      }
-    }
-    return places;
+    return Stream.concat(
+            own.tails.all().keySet().stream().map(this::keptTail),
+            own.followers.liveZones().stream().map(this::keptFirstCopy))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private Control.@Nullable Place keptTail(Name apex) {
+    Tails.Tail tail = registry.takeOwn().tails.get(apex);
+    return tail != null && mayLeave(apex) ? Control.Place.inTail(apex, reach(apex, tail)) : null;
+  }
+
+  private Control.@Nullable Place keptFirstCopy(Name apex) {
+    Feed own = registry.takeOwn();
+    Listing listing = own.catalog.get(apex);
+    long first = own.followers.first(apex);
+    return listing == null || first == Cursor.NONE
+        ? null
+        : new Control.Place(apex, listing.id(), first);
   }
 
   private boolean mayLeave(Name apex) {
@@ -322,10 +341,14 @@ public record Partings(Context context, Registry registry) {
   /** Call it when a list or a deed has changed, as the zones' next holders may tell nothing. */
   public void noteWithdrawals() {
     Tails tails = registry.takeOwn().tails;
-    for (Name apex : List.copyOf(tails.all().keySet())) {
+    for (Name apex : registry.stirred.among(tails.all().navigableKeySet())) {
       tails.noteWithdrawn(apex, isWithdrawn(apex));
-      if (tails.awaitsHolder(apex) && isPublished(apex) && hasHeardHolder(apex)) {
-        tails.holderHeard(apex);
+      if (tails.awaitsHolder(apex) && isPublished(apex)) {
+        if (hasHeardHolder(apex)) {
+          tails.holderHeard(apex);
+        } else {
+          registry.stirred.stir(apex); // any heartbeat may end that
+        }
       }
     }
   }
@@ -346,7 +369,7 @@ public record Partings(Context context, Registry registry) {
    * tells no strand, as those of 0.5 do, may follow a {@code hide} that was never heard here.
    */
   private boolean isWithdrawn(Name apex) {
-    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.all().get(apex));
+    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.get(apex));
     if (!isPublished(apex)) {
       return tail.withdrawn() || registry.isHidden(apex) || abroad(apex) == Abroad.WITHDRAWN;
     }
@@ -410,7 +433,7 @@ public record Partings(Context context, Registry registry) {
                 island.equals(registry.tenures.deeds().holder(apex))
                     || (abroad(apex) != Abroad.UNTOLD
                         && (!own.tails.awaitsHolder(apex)
-                            || requireNonNull(own.tails.all().get(apex)).withdrawn())))
+                            || requireNonNull(own.tails.get(apex)).withdrawn())))
         .findFirst()
         .orElse(null);
   }
@@ -425,12 +448,13 @@ public record Partings(Context context, Registry registry) {
    * changes nothing.
    */
   boolean holdsListBack(Feed own, String island) {
-    return own.tails.all().keySet().stream()
+    return !registry.settings.hidden.isEmpty()
+        && own.tails.all().keySet().stream()
             .anyMatch(
                 apex ->
                     own.tails.sent(apex, island) != null
                         && registry.isHidden(apex)
-                        && requireNonNull(own.tails.all().get(apex)).withdrawn())
+                        && requireNonNull(own.tails.get(apex)).withdrawn())
         && Stream.of(Transport.Channel.CONTROL, SessionStream.QUICK.channel)
             .anyMatch(channel -> isOverdue(island, channel));
   }
@@ -450,7 +474,7 @@ public record Partings(Context context, Registry registry) {
     boolean quiet =
         context.transport().unacknowledgedSince(island, SessionStream.BULK.channel).isEmpty();
     for (Control.Place place : question.places()) {
-      Tails.Tail tail = tails.all().get(place.apex());
+      Tails.Tail tail = tails.get(place.apex());
       if (tail != null
           && !tail.islands().containsKey(island)
           && Unreported.islands(tail.islands().keySet(), registry.topology()).contains(island)) {
@@ -482,7 +506,7 @@ public record Partings(Context context, Registry registry) {
       if (part.isEnd()) {
         tails.endSending(apex, island);
         if ((part.onward() != null || part.before() != null)
-            && part.after() < requireNonNull(tails.all().get(apex)).last()) {
+            && part.after() < requireNonNull(tails.get(apex)).last()) {
           tails.noteSent(apex, island, Tails.Sent.UNASKED); // it will be sent back for the rest
         }
       } else {
@@ -501,7 +525,7 @@ public record Partings(Context context, Registry registry) {
     if (!mayLeave(apex)) {
       return TailPart.end(apex, sent.sequence(), null);
     }
-    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.all().get(apex));
+    Tails.Tail tail = requireNonNull(registry.takeOwn().tails.get(apex));
     long at = sent.sequence();
     String next = at == tail.last() ? tail.taker() : tail.breaks().get(at);
     if (next != null && endOfTailAt(next, apex) > at) {
@@ -532,14 +556,14 @@ public record Partings(Context context, Registry registry) {
   private Resumptions toldBy(@Nullable String island) {
     Feed feed =
         island != null && registry.topology().isIsland(island) ? registry.peek(island) : null;
-    return feed == null || feed.own ? Resumptions.NONE : feed.heartbeat.resumptions();
+    return feed == null || feed.own ? Resumptions.NONE : feed.told.all();
   }
 
   public void unneeded(String island, Control.Unneeded answer) {
     context.spendOnZones(answer.places().size());
     Feed own = registry.takeOwn();
     for (Control.Place place : answer.places()) {
-      Tails.Tail tail = own.tails.all().get(place.apex());
+      Tails.Tail tail = own.tails.get(place.apex());
       Listing listing = own.catalog.get(place.id());
       if (listing != null) {
         dropFollower(listing.apex(), island);
@@ -574,6 +598,7 @@ public record Partings(Context context, Registry registry) {
     if (!own.followers.beginReview(now / REVIEW_MS)) {
       return;
     }
+    registry.stirred.stirAll();
     context.ledger().suspended().stream()
         .filter(apex -> !mayGoOn(apex))
         .forEach(context.ledger()::dropSuspended);
@@ -600,7 +625,7 @@ public record Partings(Context context, Registry registry) {
     SortedMap<String, List<Control.Place>> byIsland = new TreeMap<>();
     for (Control.Place place : kept) {
       (place.id() == Control.Place.UNLISTED
-              ? requireNonNull(own.tails.all().get(place.apex())).islands().keySet()
+              ? requireNonNull(own.tails.get(place.apex())).islands().keySet()
               : own.followers.of(place.apex()))
           .forEach(island -> byIsland.computeIfAbsent(island, _ -> new ArrayList<>()).add(place));
     }
@@ -680,7 +705,7 @@ public record Partings(Context context, Registry registry) {
   }
 
   void dropTail(Name apex) {
-    Tails.Tail tail = registry.takeOwn().tails.all().get(apex);
+    Tails.Tail tail = registry.takeOwn().tails.get(apex);
     if (tail != null) {
       List.copyOf(tail.islands().keySet()).forEach(island -> dropTail(apex, island));
     }

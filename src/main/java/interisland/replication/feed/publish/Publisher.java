@@ -167,7 +167,7 @@ public final class Publisher {
   boolean closes(Name apex) {
     OwnSuffixes suffixes = context.suffixes();
     return suffixes.isClosed(apex)
-        && (suffixes.all().contains(apex)
+        && (suffixes.isSuffix(apex)
             || (suffixes.bars(apex)
                 && !suffixes.isClosed(apex.parent())
                 && !hidden.test(apex)

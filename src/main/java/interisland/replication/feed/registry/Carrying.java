@@ -71,12 +71,12 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
         || (successor != null
             && (successor.hasMoved()
                 || feed.forks.isCarried(apex)
-                || (feed.heartbeat.resumptions().tails().containsKey(apex)
+                || (feed.told.all().tails().containsKey(apex)
                     && firstCopy(feed, apex) > zone.head().sequence())));
   }
 
   private static long firstCopy(Feed feed, Name apex) {
-    return feed.heartbeat.resumptions().firstCopies().getOrDefault(apex, Cursor.NONE);
+    return feed.told.all().firstCopies().getOrDefault(apex, Cursor.NONE);
   }
 
   private boolean isWanted(Name apex) {
@@ -103,7 +103,8 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       next.forks.carry(apex, carried);
     }
     if (!next.equals(feed)) {
-      registry.claims.reassignSoon(); // ends the replies that were under way from the last origin
+      registry.claims.reassignSoon(
+          apex); // ends the replies that were under way from the last origin
     }
     Head head = zone.head();
     if (carried != null
@@ -140,7 +141,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /** At the end of a log entry, moves on each of a feed's parked replicas that can. */
   void review(Feed feed) {
-    for (Name apex : List.copyOf(feed.forks.withdrawn())) {
+    for (Name apex : registry.stirred.among(feed.forks.withdrawn())) {
       if (feed.forks.isParked(apex) && settle(feed, apex)) {
         placeAnew(apex);
       }
@@ -187,7 +188,11 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
           .carry(apex, carried.heldBy(deed.holder(), deed.since()));
     }
     Feed holder = registry.peek(deed.holder());
-    if (holder == null || !hasSpoken(holder, apex) || isOvertaken(holder, apex, carried)) {
+    if (holder == null || !hasSpoken(holder, apex)) {
+      return false;
+    }
+    if (isOvertaken(holder, apex, carried)) {
+      registry.stirred.stir(apex); // any heartbeat may end that
       return false;
     }
     Listing listing = holder.catalog.get(apex);
@@ -281,7 +286,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
 
   /** Whether the holder began with the replica's version, though it did not know its sequence. */
   private static boolean beganWithoutPapers(Feed holder, Deed deed, Zone zone) {
-    Long began = holder.heartbeat.resumptions().strands().get(zone.apex());
+    Long began = holder.told.all().strands().get(zone.apex());
     return firstCopy(holder, zone.apex()) == Strand.sequenceWithoutPapers(deed)
         && began != null
         && began == Control.Version.checkOf(zone.head().digest());
@@ -306,7 +311,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
   /** The islands whose lists name a tail that goes past this sequence. */
   private Stream<String> islandsWithTail(Name apex, long sequence) {
     return registry.feeds().values().stream()
-        .filter(each -> each.heartbeat.resumptions().tails().getOrDefault(apex, -1L) > sequence)
+        .filter(each -> each.told.all().tails().getOrDefault(apex, -1L) > sequence)
         .map(each -> each.origin);
   }
 

@@ -50,6 +50,8 @@ public final class Claims {
   private boolean reviewDue;
 
   private boolean reassignmentDue;
+  private final SortedSet<Name> waitsChanged = new TreeSet<>();
+  private final SortedSet<Name> toReassign = new TreeSet<>();
 
   /** The origins that have lingering caveats, and perhaps others. */
   private final NavigableSet<String> withLingering = new TreeSet<>();
@@ -68,6 +70,16 @@ public final class Claims {
   void reassignSoon() {
     reviewDue = true;
     reassignmentDue = true;
+  }
+
+  /** One zone's replica has left its origin. */
+  void reassignSoon(Name apex) {
+    toReassign.add(apex);
+  }
+
+  /** One zone is now awaited, or no longer. */
+  void reviewWaitSoon(Name apex) {
+    waitsChanged.add(apex);
   }
 
   /** See {@link Moves#keeps}. */
@@ -101,8 +113,16 @@ public final class Claims {
 
   /** Shows the claims if they may have changed, and moves the replicas that have to follow. */
   public void review(Replicas replicas, Serving serving) {
-    while (reviewDue) {
-      reviewOnce(replicas, serving);
+    while (reviewDue || !waitsChanged.isEmpty() || !toReassign.isEmpty()) {
+      if (reviewDue || !waitsChanged.stream().allMatch(this::standsAlone)) {
+        reviewOnce(replicas, serving);
+      } else if (!waitsChanged.isEmpty()) {
+        reviewWaits();
+      } else {
+        List<Name> apexes = List.copyOf(toReassign);
+        toReassign.clear();
+        registry.moves.reassign(replicas, serving, apexes);
+      }
     }
     for (String origin : withLingering) {
       liftCaveats(Objects.requireNonNull(registry.peek(origin)), new Remnants(context, replicas));
@@ -148,8 +168,43 @@ public final class Claims {
     events.zoneChanged(TypeMark.subject(caveat.name()));
   }
 
+  /**
+   * Whether a zone has a claim only while it is awaited, and no other claim depends on that. It
+   * then lies within a plain claim of our own.
+   */
+  private boolean standsAlone(Name apex) {
+    Claim above = apex.isRoot() ? null : context.editor().snapshot().claim(apex.parent());
+    return above != null
+        && isOurs(above)
+        && (above.listed()
+            || (above.state() == Claim.State.AWAITED
+                && registry.tenures.awaited().containsKey(above.suffix())))
+        && context.island().equals(registry.tenures.deeds().holder(apex))
+        && registry.tenures.deeds().at(apex) == null
+        && registry.topology().wishes().at(apex) == null
+        && !context.suffixes().awaitsResume(apex)
+        && context.directory().areas().stream().noneMatch(area -> area.isWithin(apex))
+        && context.suffixes().local().all().noneMatch(it -> it.isWithin(apex) || apex.isWithin(it));
+  }
+
+  private void reviewWaits() {
+    Zones before = context.editor().snapshot();
+    SortedSet<Name> changed = new TreeSet<>();
+    for (Name apex : waitsChanged) {
+      boolean awaited = registry.tenures.awaited().containsKey(apex);
+      Claim was = before.claim(apex);
+      if (awaited != (was != null && was.suffix().equals(apex))) {
+        context.editor().setClaim(apex, awaited ? Claim.awaited(apex, context.island()) : null);
+        changed.add(apex);
+      }
+    }
+    waitsChanged.clear();
+    announce(changed, before, context.editor().snapshot(), Set.of());
+  }
+
   private void reviewOnce(Replicas replicas, Serving serving) {
     reviewDue = false;
+    waitsChanged.clear();
     registry.feeds().keySet().stream().filter(this::hasLingering).forEach(withLingering::add);
     registry.tenures.state.unlisted.removeIf(name -> !lacksListedDeeds(name));
     Zones before = context.editor().snapshot();
@@ -160,11 +215,7 @@ public final class Claims {
             old.stream().filter(claim -> !claim.equals(claims.get(claim.suffix()))),
             claims.values().stream().filter(claim -> !old.contains(claim)))
         .forEach(claim -> changed.add(claim.suffix()));
-    if (!changed.isEmpty()) {
-      context
-          .editor()
-          .setClaims(claims.values().stream().sorted(Comparator.comparing(Claim::suffix)).toList());
-    }
+    changed.forEach(suffix -> context.editor().setClaim(suffix, claims.get(suffix)));
     Zones after = context.editor().snapshot();
     seekSitesBelowLocalZones(claims.values());
     if (reassignmentDue
@@ -172,6 +223,7 @@ public final class Claims {
             .anyMatch(
                 name -> isAwaitedFromAnother(before, name) != isAwaitedFromAnother(after, name))) {
       reassignmentDue = false;
+      toReassign.clear();
       registry.moves.reassign(replicas, serving);
     }
     Set<Name> wereAreas =
@@ -179,6 +231,11 @@ public final class Claims {
             .filter(claim -> claim.state() == Claim.State.AREA)
             .map(Claim::suffix)
             .collect(Collectors.toSet());
+    announce(changed, before, after, wereAreas);
+  }
+
+  /** Wakes the tickets and the requests that these claims held back. */
+  private void announce(SortedSet<Name> changed, Zones before, Zones after, Set<Name> wereAreas) {
     for (Name name : changed) {
       Claim was = before.claim(name);
       // With an excerpt, a name that is newly awaited may be an unknown site's. Its tickets must

@@ -104,6 +104,7 @@ public final class Heartbeats {
       confirmRestore(feed, feed.heartbeat.madeAfter().time());
       branches.review(feed);
       if (first) {
+        stirAll();
         events.tell(new FeedEvent.Listed(feed.origin));
       }
     }
@@ -163,6 +164,11 @@ public final class Heartbeats {
     show(feed, added, moved);
   }
 
+  /** Notes a change to a list that may bear on any zone. */
+  public void stirAll() {
+    registry.get().stirred.stirAll();
+  }
+
   /** Makes the zones that have caught up as fresh as the heartbeat. */
   public void vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
     StateContext replica = context.replica();
@@ -209,7 +215,10 @@ public final class Heartbeats {
       }
     }
     List<FeedSubscriber> served = feed.served();
+    Stirred stirred = registry.get().stirred;
+    sorted.added.forEach(listing -> stirred.stir(listing.apex()));
     for (Listing old : sorted.gone) {
+      stirred.stir(old.apex());
       if (!feed.own) {
         LostHides.keepNumber(context, feed, old);
         new FormerHolders(context.store(), feed.origin)
@@ -237,7 +246,7 @@ public final class Heartbeats {
 
   /** Whether the origin keeps transactions that a whole replica lacks as it leaves the list. */
   private boolean lacksTail(Feed feed, Listing leaving) {
-    Long last = feed.heartbeat.resumptions().tails().get(leaving.apex());
+    Long last = feed.told.all().tails().get(leaving.apex());
     Zone zone = context.zone(leaving.apex());
     return last != null
         && zone != null

@@ -17,8 +17,10 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.Resumptions;
+import interisland.replication.feed.wire.ZoneRows;
 import interisland.zone.Zone;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -90,17 +92,46 @@ public final class Moves {
         }
       }
     }
-    dropUnlisted(replicas);
+    context.editor().snapshot().all().forEach(zone -> dropIfUnlisted(replicas, zone));
     registry.takeAll().forEach(new Remnants(context, replicas)::reinstate);
-    // A subscriber may have heard of the move first, and asked for a zone that we did not offer.
-    for (Feed feed : registry.takeAll()) {
-      List<Listing> listings = feed.catalog.all();
-      feed.served().stream()
-          .filter(subscriber -> !subscriber.state.opening)
-          .forEach(
-              subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
-    }
+    registry.takeAll().forEach(feed -> offer(serving, feed, feed.catalog.all()));
     events.tell(new FeedEvent.SuffixesMoved());
+  }
+
+  /** As {@link #reassign}, for zones whose replicas have left their origins. */
+  void reassign(Replicas replicas, Serving serving, Collection<Name> apexes) {
+    for (Feed each : List.copyOf(registry.feeds().values())) {
+      for (Name apex : apexes) {
+        Listing listing = each.own ? null : each.catalog.get(apex);
+        if (listing != null) {
+          reassign(replicas, serving, registry.follow(each.origin), listing);
+        }
+        if (each.remnants.has(apex)) {
+          new Remnants(context, replicas).reinstate(registry.follow(each.origin));
+        }
+      }
+    }
+    apexes.stream()
+        .map(context::zone)
+        .filter(Objects::nonNull)
+        .forEach(zone -> dropIfUnlisted(replicas, zone));
+    events.tell(new FeedEvent.SuffixesMoved());
+  }
+
+  private void reassign(Replicas replicas, Serving serving, Feed feed, Listing listing) {
+    if (isMisplaced(replicas, feed, listing, false) || isMisplaced(replicas, feed, listing, true)) {
+      feed.endSession();
+      replicas.place(feed, listing);
+    }
+    offer(serving, feed, List.of(listing));
+  }
+
+  /** A subscriber may have heard of the move first, and asked for a zone that we did not offer. */
+  private static void offer(Serving serving, Feed feed, List<Listing> listings) {
+    feed.served().stream()
+        .filter(subscriber -> !subscriber.state.opening)
+        .forEach(
+            subscriber -> listings.forEach(listing -> serving.offer(feed, subscriber, listing)));
   }
 
   /** A replica that the deed names has lost nothing, so it need not wait for its origin's list. */
@@ -121,22 +152,20 @@ public final class Moves {
   }
 
   /** A reply can bring a partial replica before any list has named it. */
-  private void dropUnlisted(Replicas replicas) {
-    for (Zone zone : context.editor().snapshot().all()) {
-      Feed feed = registry.take(zone.info().origin());
-      if (feed == null || feed.own) {
-        continue;
+  private void dropIfUnlisted(Replicas replicas, Zone zone) {
+    Feed feed = registry.take(zone.info().origin());
+    if (feed == null || feed.own) {
+      return;
+    }
+    Listing listing = feed.catalog.get(zone.apex());
+    if (!registry.claims.speaksFor(feed, zone.apex())) {
+      if (keeps(zone)) {
+        replicas.withdraw(feed, zone.apex());
+      } else {
+        replicas.remove(feed, zone.apex());
       }
-      Listing listing = feed.catalog.get(zone.apex());
-      if (!registry.claims.speaksFor(feed, zone.apex())) {
-        if (keeps(zone)) {
-          replicas.withdraw(feed, zone.apex());
-        } else {
-          replicas.remove(feed, zone.apex());
-        }
-      } else if (listing != null && feed.forks.isWithdrawn(zone.apex())) {
-        replicas.place(feed, listing);
-      }
+    } else if (listing != null && feed.forks.isWithdrawn(zone.apex())) {
+      replicas.place(feed, listing);
     }
   }
 
@@ -160,8 +189,7 @@ public final class Moves {
       return !feed.forks.draining().contains(apex) || registry.topology().isIsland(feed.origin);
     }
     // A replica that awaits a first copy may need a tail instead.
-    if (listing == null
-        || (!held && !feed.heartbeat.resumptions().firstCopies().containsKey(apex))) {
+    if (listing == null || (!held && !feed.told.all().firstCopies().containsKey(apex))) {
       return false;
     }
     if (feed.forks.hasNumber(listing.id())) {
@@ -183,7 +211,7 @@ public final class Moves {
    */
   void dropUnwanted(Replicas replicas, Feed feed) {
     new Carrying(context, registry, replicas).review(feed);
-    for (Name apex : List.copyOf(feed.forks.withdrawn())) {
+    for (Name apex : registry.stirred.among(feed.forks.withdrawn())) {
       Listing listing = feed.catalog.get(apex);
       if (listing != null && !replicas.isEntitled(feed, apex) && !keeps(context.zone(apex))) {
         replicas.place(registry.follow(feed.origin), listing);
@@ -223,7 +251,7 @@ public final class Moves {
     } else if (zone != null && isOurs(apex)) {
       new OwnSerials(context.replica(), context.ledger()).end(zone);
     } else if (zone != null) {
-      registry.tenures.state.released.add(apex);
+      registry.tenures.released.add(apex);
     }
     return zone != null;
   }
@@ -247,6 +275,7 @@ public final class Moves {
   }
 
   public void replaced(Name apex) {
+    registry.stirred.stir(apex);
     if (context.suffixes().local().everHad(apex)) {
       registry.claims.reviewSoon();
     }
@@ -258,8 +287,8 @@ public final class Moves {
 
   /** Removes the released zones that another island is now known to have. */
   void removeReleased() {
-    SortedSet<Name> released = registry.tenures.state.released;
-    for (Name apex : List.copyOf(released)) {
+    ZoneRows.Marks released = registry.tenures.released;
+    for (Name apex : registry.stirred.among(released.all())) {
       Zone zone = context.zone(apex);
       boolean outdated = context.suffixes().isOutdated(apex);
       if (zone != null && outdated && isSuperseded(apex)) {
@@ -291,7 +320,7 @@ public final class Moves {
 
   /** Whether the holder has listed another version than ours before any papers could refuse it. */
   private boolean isUnchecked(Feed holder, Name apex) {
-    Resumptions told = holder.heartbeat.resumptions();
+    Resumptions told = holder.told.all();
     Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
     long ours = Control.Version.checkOf(requireNonNull(context.zone(apex)).head().digest());
     return Objects.equals(told.firstCopies().get(apex), Strand.sequenceWithoutPapers(deed))

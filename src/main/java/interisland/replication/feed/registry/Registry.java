@@ -19,6 +19,7 @@ import interisland.replication.feed.state.FeedRow;
 import interisland.replication.feed.wire.Choice;
 import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ZoneRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,6 +58,11 @@ public final class Registry {
     public long suffixesFollowed;
 
     Tenures.State tenures = new Tenures.State();
+
+    /** See {@link Stirred}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    SortedSet<Name> stirred = new TreeSet<>();
+
     public long restoredAt;
 
     /** Whether the island was formed as a new one, and no other has shown that it ran before. */
@@ -129,6 +135,7 @@ public final class Registry {
   public record Orphan(String island, String origin, long session) {}
 
   public final Settings settings;
+  public final Stirred stirred;
   public final Lineages lineages;
   public final Tenures tenures;
   public final Claims claims;
@@ -148,6 +155,7 @@ public final class Registry {
   /** Likewise, every feed whose remnants {@linkplain Remnants#needsReview need review}. */
   private final SortedMap<String, Feed> withRemnants = new TreeMap<>();
 
+  private final ZoneRows tenureRows;
   private Choice hidden;
   private final Context context;
   private final Serving serving;
@@ -174,6 +182,7 @@ public final class Registry {
     settings = saved == null ? new Settings() : Cbor.decode(saved, Settings.class);
     settings.dismissedAreTold |= saved == null;
     settings.guardsSkips |= saved == null;
+    stirred = new Stirred(settings.stirred);
     hidden = new Choice(settings.hidden);
     lineages = new Lineages(context.store());
     SortedMap<String, FeedRow> rows = new TreeMap<>();
@@ -188,10 +197,13 @@ public final class Registry {
               rows.put(origin, Cbor.decode(value, FeedRow.class));
               return true;
             });
-    rows.forEach((origin, row) -> feeds.put(origin, new Feed(context, lineages, origin, row)));
+    rows.forEach(
+        (origin, row) ->
+            feeds.put(origin, new Feed(context, lineages, origin, row, stirred::stir)));
     withWithdrawn.putAll(feeds);
     withRemnants.putAll(feeds);
-    tenures = new Tenures(context, this, settings.tenures);
+    tenureRows = new ZoneRows(context.store(), FeedTable.TENURE_ZONES.key(), stirred::stir);
+    tenures = new Tenures(context, this, settings.tenures, tenureRows);
     claims = new Claims(context, this, events);
     moves = new Moves(context, this, events);
   }
@@ -223,7 +235,7 @@ public final class Registry {
   public Feed follow(String origin) {
     Feed feed = feeds.get(origin);
     if (feed == null) {
-      feed = new Feed(context, lineages, origin, new FeedRow());
+      feed = new Feed(context, lineages, origin, new FeedRow(), stirred::stir);
       if (settings.restoredAt != 0) {
         feed.recovery.begin(settings.restoredAt);
       }
@@ -261,6 +273,7 @@ public final class Registry {
     requireFewHidden(patterns);
     hidden = new Choice(patterns);
     settings.hidden = hidden.patterns();
+    stirred.stirAll();
   }
 
   static void requireFewHidden(List<ZonePattern> patterns) {
@@ -286,6 +299,7 @@ public final class Registry {
     }
     settings.patterns = new Choice(patterns).patterns();
     reconciled = null;
+    stirred.stirAll();
   }
 
   /**
@@ -338,8 +352,8 @@ public final class Registry {
   }
 
   /**
-   * Many commands can end the reason to keep a withdrawn replica. So every log entry looks at all
-   * of them, on a member that has just reloaded as on any other.
+   * Many commands can end the reason to keep a withdrawn replica. So every log entry looks at those
+   * that are {@link Stirred}, on a member that has just reloaded as on any other.
    */
   private void dropUnwanted(Replicas replicas) {
     withWithdrawn.putAll(inEntry);
@@ -400,6 +414,7 @@ public final class Registry {
     FeedTopology before = previous;
     previous = topology();
     if (before != null && !before.hasSameWays(previous)) {
+      stirred.stirAll();
       takeAll().forEach(feed -> serving.standIns.replanned(feed, before));
     }
   }
@@ -495,6 +510,7 @@ public final class Registry {
     }
     boolean onlyWider = new HashSet<>(wanted.patterns()).containsAll(feed.wanted.patterns());
     feed.wanted.choose(wanted);
+    stirred.stirAll();
     if (onlyWider) {
       feed.session.widen();
       if (feed.wanted.areTooManyToTell() || feed.catalog.all().stream().anyMatch(feed::declines)) {
@@ -509,6 +525,7 @@ public final class Registry {
 
   public void flush() {
     context.store().put(FeedTable.SETTINGS.key().toBytes(), Cbor.encode(settings));
+    tenureRows.flush();
     unsaved.putAll(inEntry);
     unsaved.values().forEach(Feed::flush);
     unsaved.clear();

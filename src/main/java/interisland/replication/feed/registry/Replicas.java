@@ -315,7 +315,7 @@ public final class Replicas {
     boolean withdrawn = feed.forks.isWithdrawn(apex);
     feed.forks.replicaGone(apex);
     if (withdrawn && !isEntitled(feed, apex)) {
-      registry.get().claims.reassignSoon(); // another origin may be waiting for its place
+      registry.get().claims.reassignSoon(apex); // another origin may be waiting for its place
     }
     Zone zone = context.zone(apex);
     if (zone != null && zone.info().origin().equals(feed.origin)) {

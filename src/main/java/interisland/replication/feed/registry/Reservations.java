@@ -18,7 +18,7 @@ import org.xbill.DNS.Type;
  * name there misses, so it lasts only while the zone above has none. The state loop owns it.
  */
 public final class Reservations {
-  /** Each awaited zone that comes has the claims of all the others worked out again. */
+  /** Each awaited zone has a claim, and a full review of those looks at them all. */
   private static final int MAX_AWAITED = 10_000;
 
   private static final int MAX_CHANGES_READ = 10_000;

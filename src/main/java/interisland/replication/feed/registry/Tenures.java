@@ -20,12 +20,14 @@ import interisland.replication.feed.wire.Context;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedTable;
 import interisland.replication.feed.wire.ListedAt;
+import interisland.replication.feed.wire.ZoneRows;
+import interisland.replication.feed.wire.ZoneRows.Kind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.journal.Ledger;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -49,11 +51,9 @@ public final class Tenures {
   /** An island that has sent papers, and the generation of the deed that they are for. */
   public record Sender(String island, long generation) {}
 
-  /** All that is stored, but for the deeds. */
+  /** All that is stored, but for the deeds and the {@link ZoneRows}. */
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   public static final class State {
-
-    SortedMap<Name, Papers.Promise> awaited = new TreeMap<>();
 
     /** Other islands' names that have changed hands, and miss until a list has their deed. */
     SortedSet<Name> unlisted = new TreeSet<>();
@@ -66,23 +66,9 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> chartedLocalZones = new TreeSet<>();
 
-    /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
-    public SortedSet<Name> released = new TreeSet<>();
-
     /** See {@link Moves}. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedSet<Name> vacated = new TreeSet<>();
-
-    /** Our outdated zones that are as a deed of ours named them. */
-    public SortedSet<Name> handedOver = new TreeSet<>();
-
-    /** The deed that named each of them. One that was signed under 0.5.0 is not here. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, Deed> handedOverBy = new TreeMap<>();
-
-    /** The settings that awaited zones are to begin with, if those are unusual. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, ZoneSettings> settings = new TreeMap<>();
 
     /** Our suffixes whose deeds have come ahead of their papers. */
     SortedSet<Name> papersDue = new TreeSet<>();
@@ -109,16 +95,6 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     int leap;
 
-    /** The first digests of the zones that were added under those suffixes. */
-    SortedMap<Name, byte[]> addedAs = new TreeMap<>();
-
-    /** The SOA that each of them began with. A zone that was added under 0.5.0 has none. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, byte[]> addedSoas = new TreeMap<>();
-
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
-
     /** The private names of our root and {@code arpa} zones, with whether each is folded. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Name, Boolean> privateOutline = new TreeMap<>();
@@ -132,6 +108,32 @@ public final class Tenures {
      * listed caveat has ended.
      */
     public long version;
+
+    // Only a row of 0.7 has the rest, which are moved to ZoneRows as it loads.
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, Papers.Promise> awaited = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, ZoneSettings> settings = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedSet<Name> released = new TreeSet<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedSet<Name> handedOver = new TreeSet<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, Deed> handedOverBy = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, byte[]> addedAs = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, byte[]> addedSoas = new TreeMap<>();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    private SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
   }
 
   public final State state;
@@ -139,16 +141,45 @@ public final class Tenures {
   public final Breaks breaks;
   public final Caveats caveats;
   public final Reservations reservations;
+
+  /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
+  public final ZoneRows.Marks released;
+
+  /** The first digests of the zones that were added under suffixes whose papers are due. */
+  final ZoneRows.Table<byte[]> addedAs;
+
+  /** The SOA that each of them began with. A zone that was added under 0.5.0 has none. */
+  private final ZoneRows.Table<byte[]> addedSoas;
+
+  private final ZoneRows.Table<Papers.Promise> awaited;
+
+  /** The settings that awaited zones are to begin with, if those are unusual. */
+  private final ZoneRows.Table<ZoneSettings> awaitedSettings;
+
+  /** Our outdated zones that are as a deed of ours named them. */
+  private final ZoneRows.Marks handedOver;
+
+  /** The deed that named each of them. One that was signed under 0.5.0 is not here. */
+  private final ZoneRows.Table<Deed> handedOverBy;
+
   private final Context context;
   private final Registry registry;
   private Deeds deeds;
   private boolean founded;
 
-  Tenures(Context context, Registry registry, State state) {
+  Tenures(Context context, Registry registry, State state, ZoneRows rows) {
     this.context = context;
     this.registry = registry;
     this.state = state;
-    unopened = new UnopenedZones(state.unopened);
+    released = rows.marks(Kind.RELEASED, state.released);
+    addedAs = rows.table(Kind.ADDED_AS, byte[].class, state.addedAs);
+    addedSoas = rows.table(Kind.ADDED_SOAS, byte[].class, state.addedSoas);
+    awaited = rows.table(Kind.AWAITED, Papers.Promise.class, state.awaited);
+    awaitedSettings = rows.table(Kind.AWAITED_SETTINGS, ZoneSettings.class, state.settings);
+    handedOver = rows.marks(Kind.HANDED_OVER, state.handedOver);
+    handedOverBy = rows.table(Kind.HANDED_OVER_BY, Deed.class, state.handedOverBy);
+    unopened =
+        new UnopenedZones(rows.table(Kind.UNOPENED, UnopenedZones.Start.class, state.unopened));
     breaks = new Breaks(context.store());
     caveats = new Caveats(context, registry);
     reservations = new Reservations(context, this);
@@ -177,6 +208,7 @@ public final class Tenures {
       founded = true;
       context.store().put(DEEDS, Cbor.encode(new Adopted(latest.all())));
       changed();
+      registry.stirred.stirAll();
       registry.claims.reassignSoon();
     }
     return differs;
@@ -188,22 +220,26 @@ public final class Tenures {
     registry.claims.reviewSoon();
   }
 
-  public SortedMap<Name, Papers.Promise> awaited() {
-    return Collections.unmodifiableSortedMap(state.awaited);
+  public NavigableMap<Name, Papers.Promise> awaited() {
+    return awaited.all();
   }
 
   public void await(Name apex, Papers.Promise promise, @Nullable ZoneSettings settings) {
-    state.awaited.put(apex, promise);
-    state.settings.compute(apex, (_, _) -> settings);
-    changed();
+    awaited.set(apex, promise);
+    awaitedSettings.set(apex, settings);
+    waitChanged(apex);
   }
 
   /**
    * Whether {@link Reservations} are why the zone is awaited. No deed has an island await itself.
    */
   public boolean isReserved(Name apex) {
-    Papers.Promise promise = state.awaited.get(apex);
-    return promise != null && promise.isPartOfZoneAt(context.island());
+    Papers.Promise promise = awaited.get(apex);
+    return promise != null && isReserved(promise);
+  }
+
+  public boolean isReserved(Papers.Promise promise) {
+    return promise.isPartOfZoneAt(context.island());
   }
 
   /**
@@ -213,28 +249,28 @@ public final class Tenures {
   public boolean mayReplaceReplica(Name apex) {
     Zone zone = context.zone(apex);
     Feed feed = zone == null ? null : registry.peek(zone.info().origin());
-    return feed != null && feed.forks.isParked(apex) && state.awaited.containsKey(apex);
+    return feed != null && feed.forks.isParked(apex) && awaited.has(apex);
   }
 
   /** The unusual settings of an awaited zone. */
   public Optional<ZoneSettings> settings(Name apex) {
-    return Optional.ofNullable(state.settings.get(apex));
+    return Optional.ofNullable(awaitedSettings.get(apex));
   }
 
   public void handOver(Name apex, Deed deed) {
-    state.handedOver.add(apex);
-    state.handedOverBy.put(apex, deed);
+    handedOver.add(apex);
+    handedOverBy.set(apex, deed);
   }
 
   /** The island to which a deed of ours has given this zone, while the zone is kept. */
   public @Nullable String taker(Name apex) {
-    Deed deed = state.handedOverBy.get(apex);
+    Deed deed = handedOverBy.get(apex);
     return deed == null ? null : deed.holder();
   }
 
   public void forgetHandOver(Name apex) {
-    state.handedOver.remove(apex);
-    state.handedOverBy.remove(apex);
+    handedOver.remove(apex);
+    handedOverBy.remove(apex);
   }
 
   /**
@@ -243,7 +279,7 @@ public final class Tenures {
    */
   boolean isLaterHolder(Name apex, String island, long since) {
     Deed now = deeds.of(apex);
-    Deed ours = state.handedOverBy.get(apex);
+    Deed ours = handedOverBy.get(apex);
     return Stream.of(now, ours)
             .anyMatch(deed -> deed != null && deed.holder().equals(island) && deed.since() == since)
         || (now != null && ours != null && now.giver().equals(island) && since > ours.since());
@@ -251,12 +287,17 @@ public final class Tenures {
 
   /** Stops awaiting a zone, and returns whether it was awaited. */
   public boolean endWait(Name apex) {
-    boolean awaited = state.awaited.remove(apex) != null;
-    state.settings.remove(apex);
-    if (awaited) {
-      changed();
+    boolean was = awaited.remove(apex);
+    awaitedSettings.remove(apex);
+    if (was) {
+      waitChanged(apex);
     }
-    return awaited;
+    return was;
+  }
+
+  private void waitChanged(Name apex) {
+    state.version++;
+    registry.claims.reviewWaitSoon(apex);
   }
 
   public void awaitList(Name name) {
@@ -316,8 +357,12 @@ public final class Tenures {
     state.papersUseless.remove(suffix);
     state.papersAskedAt.remove(suffix);
     if (state.papersDue.remove(suffix)) {
-      state.addedAs.keySet().removeIf(apex -> !awaitsPapers(apex));
-      state.addedSoas.keySet().retainAll(state.addedAs.keySet());
+      for (Name apex : List.copyOf(addedAs.all().keySet())) {
+        if (!awaitsPapers(apex)) {
+          addedAs.remove(apex);
+          addedSoas.remove(apex);
+        }
+      }
     }
   }
 
@@ -325,7 +370,7 @@ public final class Tenures {
   public void rebuilt(int leap) {
     state.heldBefore.addAll(state.papersDue);
     state.leap = leap;
-    state.addedAs.keySet().forEach(breaks::ordered);
+    addedAs.all().keySet().forEach(breaks::ordered);
   }
 
   private boolean wasHeldBefore(Name name) {
@@ -337,7 +382,7 @@ public final class Tenures {
    * Whether a zone has moved here, and was added before the papers that will name its followers.
    */
   public boolean isAheadOfPapers(Name apex) {
-    return state.addedAs.containsKey(apex) && !wasHeldBefore(apex);
+    return addedAs.has(apex) && !wasHeldBefore(apex);
   }
 
   /**
@@ -353,7 +398,7 @@ public final class Tenures {
 
   /** Whether a zone is awaited here, and no papers have said which version. */
   public boolean awaitsUnknownZone(Name apex) {
-    Papers.Promise promise = state.awaited.get(apex);
+    Papers.Promise promise = awaited.get(apex);
     return promise != null && promise.isPartOfZoneAt(Deed.NOBODY);
   }
 
@@ -384,7 +429,7 @@ public final class Tenures {
   }
 
   private @Nullable Rr firstSoa(Name apex) {
-    byte[] soa = state.addedSoas.get(apex);
+    byte[] soa = addedSoas.get(apex);
     return soa == null ? null : Rr.read(new ByteReader(soa));
   }
 
@@ -394,7 +439,7 @@ public final class Tenures {
    */
   public List<Name> replaced(Name apex) {
     unopened.forget(apex);
-    Papers.Promise promise = state.awaited.get(apex);
+    Papers.Promise promise = awaited.get(apex);
     Zone zone = context.zone(apex);
     reservations.replaced(apex);
     if (zone != null && zone.info().origin().equals(context.island())) {
@@ -434,11 +479,12 @@ public final class Tenures {
   }
 
   private List<Name> awaitedParts(Zone zone) {
-    return state.awaited.entrySet().stream()
+    return awaited().tailMap(zone.apex()).entrySet().stream()
+        .takeWhile(each -> each.getKey().isWithin(zone.apex()))
         .filter(each -> each.getValue().isAny() && !each.getValue().keeper().equals(Deed.NOBODY))
         .map(Map.Entry::getKey)
         .filter(suffix -> !isReserved(suffix))
-        .filter(suffix -> suffix.isWithin(zone.apex()) && zone.whole() && zone.exists(suffix))
+        .filter(suffix -> zone.whole() && zone.exists(suffix))
         .toList();
   }
 
@@ -447,11 +493,11 @@ public final class Tenures {
     Name apex = zone.apex();
     if (SerialGuard.isNumberedBy(context.island(), zone)
         && awaitsPapers(apex)
-        && !state.addedAs.containsKey(apex)) {
-      state.addedAs.put(apex, zone.head().digest());
+        && !addedAs.has(apex)) {
+      addedAs.set(apex, zone.head().digest());
       ByteWriter soa = new ByteWriter();
       requireNonNull(zone.soa()).write(soa);
-      state.addedSoas.put(apex, soa.toBytes());
+      addedSoas.set(apex, soa.toBytes());
       if (!registry.isHidden(apex) && !wasHeldBefore(apex)) {
         breaks.inherit(apex, ListedAt.UNKNOWN);
       }
@@ -475,8 +521,8 @@ public final class Tenures {
   }
 
   private void forgetFirstVersion(Name apex) {
-    state.addedAs.remove(apex);
-    state.addedSoas.remove(apex);
+    addedAs.remove(apex);
+    addedSoas.remove(apex);
     unopened.forget(apex);
   }
 
@@ -485,7 +531,7 @@ public final class Tenures {
    * restored island adds it at a later serial than the giver's last, which is in the ceiling.
    */
   public boolean wasAddedAs(Zone zone, Papers.Promise promise, @Nullable Ceiling ceiling) {
-    byte[] digest = state.addedAs.get(zone.apex());
+    byte[] digest = addedAs.get(zone.apex());
     if (digest == null || promise.matches(digest)) {
       return digest != null;
     }
@@ -499,7 +545,7 @@ public final class Tenures {
 
   /** Whether an outdated zone may have updates that no deed has named. Only force removes it. */
   public boolean isUnpromised(Name apex) {
-    return context.suffixes().isOutdated(apex) && !state.handedOver.contains(apex);
+    return context.suffixes().isOutdated(apex) && !handedOver.contains(apex);
   }
 
   /** Withholds an own zone. Another island may change it from now on. */
@@ -527,13 +573,12 @@ public final class Tenures {
 
   /** Whether the name is in an awaited zone that other islands may know of. */
   public boolean isAwaited(Name name) {
-    if (state.awaited.isEmpty()) {
+    if (awaited().isEmpty()) {
       return false;
     }
     for (Name apex = name; ; apex = apex.parent()) {
-      boolean awaited = state.awaited.containsKey(apex);
-      if ((awaited || isCurrent(context.zone(apex))) && !registry.isHidden(apex)) {
-        return awaited;
+      if ((awaited.has(apex) || isCurrent(context.zone(apex))) && !registry.isHidden(apex)) {
+        return awaited.has(apex);
       }
       // A zone reaches past the inner deeds of its holder.
       if (apex.isRoot() || (deeds.at(apex) != null && !isInner(apex))) {
@@ -565,7 +610,7 @@ public final class Tenures {
    * another, and any file while that version is not known.
    */
   public boolean isPromised(Name apex, byte[] digest, boolean force) {
-    Papers.Promise promised = state.awaited.get(apex);
+    Papers.Promise promised = awaited.get(apex);
     if (awaitsUnknownZone(apex) && !force) {
       throw new Refusal(
           Refusal.Reason.CONFLICT,

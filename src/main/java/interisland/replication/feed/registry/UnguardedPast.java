@@ -24,7 +24,7 @@ record UnguardedPast(Context context, Registry registry) {
   private void doubtBreaks() {
     Tenures tenures = registry.tenures;
     Stream.concat(
-            registry.takeOwn().followers.zones().stream(), tenures.state.addedAs.keySet().stream())
+            registry.takeOwn().followers.zones().stream(), tenures.addedAs.all().keySet().stream())
         .filter(apex -> !registry.isHidden(apex) && tenures.breaks.inherited(apex) == null)
         .forEach(apex -> tenures.breaks.inherit(apex, ListedAt.UNKNOWN));
   }

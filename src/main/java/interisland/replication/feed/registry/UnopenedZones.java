@@ -4,10 +4,10 @@ import interisland.dns.Name;
 import interisland.origin.serial.OwnSerials;
 import interisland.origin.serial.SerialGuard;
 import interisland.replication.feed.wire.Context;
+import interisland.replication.feed.wire.ZoneRows;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import java.util.OptionalLong;
-import java.util.SortedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +27,9 @@ public final class UnopenedZones {
     }
   }
 
-  private final SortedMap<Name, Start> starts;
+  private final ZoneRows.Table<Start> starts;
 
-  UnopenedZones(SortedMap<Name, Start> starts) {
+  UnopenedZones(ZoneRows.Table<Start> starts) {
     this.starts = starts;
   }
 
@@ -42,11 +42,11 @@ public final class UnopenedZones {
   }
 
   void add(Name apex, Head first, long time) {
-    starts.put(apex, new Start(first.sequence(), first.digest(), time));
+    starts.set(apex, new Start(first.sequence(), first.digest(), time));
   }
 
   public void renumber(Name apex, long by) {
-    starts.computeIfPresent(apex, (_, old) -> new Start(old.sequence + by, old.digest, old.time));
+    starts.update(apex, old -> new Start(old.sequence + by, old.digest, old.time));
   }
 
   public @Nullable Start start(Name apex) {
@@ -64,6 +64,6 @@ public final class UnopenedZones {
   }
 
   public void forgetIf(Predicate<Name> chosen) {
-    starts.keySet().stream().filter(chosen).toList().forEach(this::forget);
+    starts.all().keySet().stream().filter(chosen).toList().forEach(this::forget);
   }
 }

@@ -35,9 +35,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>zones in trouble: {@link Forks}, {@link Inquiries}, {@link Refills}, {@link Failures},
  *       {@link Comparisons}, {@link ReplacedNames}, {@link Gaps};
  *   <li>restores: {@link EpochOffer} for the origin's, {@link Recovery} for this island's;
- *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers}, {@link Givers};
+ *   <li>zones that leave the list and go on: {@link Tails}, {@link Followers}, {@link Givers},
+ *       {@link Told};
  *   <li>seals and copies: {@link Counter}, {@link OriginKeys}.
  * </ul>
+ *
+ * <p>Release 0.7 also kept here the facts that are now {@link
+ * interisland.replication.feed.wire.ZoneRows}. Their owners empty those fields as they load.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 public final class FeedRow {

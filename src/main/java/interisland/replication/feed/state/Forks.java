@@ -2,7 +2,10 @@ package interisland.replication.feed.state;
 
 import interisland.dns.Name;
 import interisland.replication.feed.wire.Listing;
+import interisland.replication.feed.wire.ZoneRows;
+import interisland.replication.feed.wire.ZoneRows.Kind;
 import java.util.Collections;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -35,9 +38,17 @@ public final class Forks {
   public record Stop(String reason, long roomBytes) {}
 
   private final FeedRow row;
+  private final ZoneRows.Marks apexes;
+  private final ZoneRows.Table<Listing> draining;
+  private final ZoneRows.Marks withdrawn;
+  private final ZoneRows.Table<Carried> carried;
 
-  public Forks(FeedRow row) {
+  public Forks(FeedRow row, ZoneRows rows) {
     this.row = row;
+    apexes = rows.marks(Kind.FORKED, row.forkedPartials);
+    draining = rows.table(Kind.DRAINING, Listing.class, row.draining);
+    withdrawn = rows.marks(Kind.WITHDRAWN, row.withdrawn);
+    carried = rows.table(Kind.CARRIED, Carried.class, row.carried);
   }
 
   public boolean hasNumber(long id) {
@@ -58,20 +69,20 @@ public final class Forks {
   }
 
   public boolean hasApex(Name apex) {
-    return row.forkedPartials.contains(apex);
+    return apexes.contains(apex);
   }
 
   public Set<Name> apexes() {
-    return Collections.unmodifiableSet(row.forkedPartials);
+    return apexes.all();
   }
 
   /** Returns whether the fork is news. */
   public boolean addApex(Name apex) {
-    return row.forkedPartials.add(apex);
+    return apexes.add(apex);
   }
 
   public void removeApex(Name apex) {
-    row.forkedPartials.remove(apex);
+    apexes.remove(apex);
   }
 
   public Set<Name> doubted() {
@@ -88,17 +99,17 @@ public final class Forks {
   }
 
   public Set<Name> draining() {
-    return Collections.unmodifiableSet(row.draining.keySet());
+    return draining.all().keySet();
   }
 
   public void drain(Listing last) {
-    row.forkedPartials.add(last.apex());
-    row.draining.put(last.apex(), last);
+    apexes.add(last.apex());
+    draining.set(last.apex(), last);
   }
 
   /** The listing that a draining replica had. */
   public Listing lastListing(Name apex) {
-    return Objects.requireNonNull(row.draining.get(apex));
+    return Objects.requireNonNull(draining.get(apex));
   }
 
   /**
@@ -107,7 +118,9 @@ public final class Forks {
    */
   public @Nullable Listing endDraining(Name apex) {
     row.stoppedTails.remove(apex);
-    return row.draining.remove(apex);
+    Listing last = draining.get(apex);
+    draining.remove(apex);
+    return last;
   }
 
   /** The draining replicas that have stopped. It is a live view, only for reading. */
@@ -127,29 +140,29 @@ public final class Forks {
   }
 
   public boolean isWithdrawn(Name apex) {
-    return row.withdrawn.contains(apex);
+    return withdrawn.contains(apex);
   }
 
-  public Set<Name> withdrawn() {
-    return Collections.unmodifiableSet(row.withdrawn);
+  public NavigableSet<Name> withdrawn() {
+    return withdrawn.all();
   }
 
   /** Returns false if the replica was withdrawn already. */
   public boolean withdraw(Name apex) {
-    return row.withdrawn.add(apex);
+    return withdrawn.add(apex);
   }
 
   /** Returns false if the replica was not withdrawn. */
   public boolean reinstate(Name apex) {
-    return row.withdrawn.remove(apex);
+    return withdrawn.remove(apex);
   }
 
   public @Nullable Carried carried(Name apex) {
-    return row.carried.get(apex);
+    return carried.get(apex);
   }
 
   public boolean isCarried(Name apex) {
-    return row.carried.containsKey(apex);
+    return carried.has(apex);
   }
 
   /** Whether a carried replica waits for the list of its zone's holder. */
@@ -158,21 +171,21 @@ public final class Forks {
   }
 
   public void carry(Name apex, Carried carried) {
-    row.carried.put(apex, carried);
+    this.carried.set(apex, carried);
   }
 
   public void endCarrying(Name apex) {
-    row.carried.remove(apex);
+    carried.remove(apex);
   }
 
   /** The replica has been emptied, removed or passed on, so none of this holds for its apex. */
   public void replicaGone(Name apex) {
-    row.forkedPartials.remove(apex);
+    apexes.remove(apex);
     row.doubted.remove(apex);
-    row.draining.remove(apex);
+    draining.remove(apex);
     row.stoppedTails.remove(apex);
-    row.withdrawn.remove(apex);
-    row.carried.remove(apex);
+    withdrawn.remove(apex);
+    carried.remove(apex);
   }
 
   public Unproven unproven() {

@@ -1,8 +1,6 @@
 package interisland.replication.feed.state;
 
-import interisland.replication.feed.wire.Resumptions;
 import interisland.replication.feed.wire.SignedHeartbeat;
-import java.util.Objects;
 
 /** The origin's last heartbeat that was taken here, and what is known of its age. */
 public final class LastHeartbeat {
@@ -70,13 +68,5 @@ public final class LastHeartbeat {
   /** Notes the time that a heartbeat states, and the time that this island believes instead. */
   public void compareClocks(long stated, long believed) {
     row.aheadMs = Math.max(0, stated - believed);
-  }
-
-  public Resumptions resumptions() {
-    return Objects.requireNonNullElse(row.resumptions, Resumptions.NONE);
-  }
-
-  public void noteResumptions(Resumptions told) {
-    row.resumptions = told.equals(Resumptions.NONE) ? null : told;
   }
 }

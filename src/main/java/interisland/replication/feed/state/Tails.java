@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.dns.Name;
 import interisland.replication.feed.wire.Cursor;
+import interisland.replication.feed.wire.ZoneRows;
+import interisland.replication.feed.wire.ZoneRows.Kind;
 import interisland.zone.Head;
 import java.util.Collections;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The islands that lacked transactions of an own zone when it left the list. */
@@ -38,23 +42,37 @@ public final class Tails {
     public long last() {
       return head.sequence();
     }
+
+    private Tail withIslands(Consumer<SortedMap<String, Sent>> change) {
+      SortedMap<String, Sent> next = new TreeMap<>(islands);
+      change.accept(next);
+      return new Tail(head, strand, next, taker, breaks, withdrawn);
+    }
   }
 
   private final FeedRow row;
+  private final ZoneRows.Table<Tail> tails;
+  private final ZoneRows.Marks awaitingHolder;
 
-  public Tails(FeedRow row) {
+  public Tails(FeedRow row, ZoneRows rows) {
     this.row = row;
+    tails = rows.table(Kind.TAILS, Tail.class, row.tails);
+    awaitingHolder = rows.marks(Kind.TAILS_AWAITING_HOLDER, row.tailsAwaitingHolder);
   }
 
   /** A live view, only for reading. */
-  public SortedMap<Name, Tail> all() {
-    return Collections.unmodifiableSortedMap(row.tails);
+  public NavigableMap<Name, Tail> all() {
+    return tails.all();
+  }
+
+  public @Nullable Tail get(Name apex) {
+    return tails.get(apex);
   }
 
   /** Begins a zone's tail, or makes it longer. */
   public void extend(
       Name apex, Head last, Strand strand, Set<String> islands, @Nullable String taker) {
-    Tail old = row.tails.get(apex);
+    Tail old = tails.get(apex);
     Tail tail =
         new Tail(
             last,
@@ -63,62 +81,64 @@ public final class Tails {
             taker,
             old == null ? new TreeMap<>() : old.breaks(),
             false);
-    islands.forEach(island -> tail.islands().putIfAbsent(island, Sent.UNASKED));
-    row.tails.put(apex, tail);
+    tails.set(
+        apex, tail.withIslands(sent -> islands.forEach(it -> sent.putIfAbsent(it, Sent.UNASKED))));
   }
 
   /** Call it before the tail is made longer. */
   public void noteBreak(Name apex, String next) {
-    Tail tail = requireNonNull(row.tails.get(apex));
-    tail.breaks().put(tail.last(), next);
+    Tail old = requireNonNull(tails.get(apex));
+    SortedMap<Long, String> breaks = new TreeMap<>(old.breaks);
+    breaks.put(old.last(), next);
+    tails.set(apex, new Tail(old.head, old.strand, old.islands, old.taker, breaks, old.withdrawn));
   }
 
   public void noteWithdrawn(Name apex, boolean withdrawn) {
-    Tail old = requireNonNull(row.tails.get(apex));
-    row.tails.put(
+    tails.update(
         apex,
-        new Tail(old.head(), old.strand(), old.islands(), old.taker(), old.breaks(), withdrawn));
+        old ->
+            old.withdrawn == withdrawn
+                ? old
+                : new Tail(old.head, old.strand, old.islands, old.taker, old.breaks, withdrawn));
   }
 
   /** Takes a later holder's strand for the tail's, if it goes on from that. */
   public void goOnIn(Name apex, Strand later) {
-    Tail old = row.tails.get(apex);
+    Tail old = tails.get(apex);
     if (old != null && old.strand().goesOnIn(later.began())) {
-      row.tails.put(
-          apex,
-          new Tail(old.head(), later, old.islands(), old.taker(), old.breaks(), old.withdrawn()));
+      tails.set(apex, new Tail(old.head, later, old.islands, old.taker, old.breaks, old.withdrawn));
     }
   }
 
   /** After a restore: what was on its way is lost, and so is the holder's last word. */
   public void restored(Name apex) {
-    SortedMap<String, Sent> islands = requireNonNull(row.tails.get(apex)).islands();
-    islands.keySet().forEach(island -> endSending(apex, island));
-    islands.replaceAll((_, _) -> Sent.UNASKED);
+    Tail old = requireNonNull(tails.get(apex));
+    old.islands.keySet().forEach(island -> endSending(apex, island));
+    tails.set(apex, old.withIslands(sent -> sent.replaceAll((_, _) -> Sent.UNASKED)));
     awaitHolder(apex);
   }
 
   public void awaitHolder(Name apex) {
-    row.tailsAwaitingHolder.add(apex);
+    awaitingHolder.add(apex);
   }
 
   /** Whether the zone must first be seen published, as after a restore of this island. */
   public boolean awaitsHolder(Name apex) {
-    return row.tailsAwaitingHolder.contains(apex);
+    return awaitingHolder.contains(apex);
   }
 
   public void holderHeard(Name apex) {
-    row.tailsAwaitingHolder.remove(apex);
+    awaitingHolder.remove(apex);
   }
 
   /** Null unless the zone has a tail for that island. */
   public @Nullable Sent sent(Name apex, String island) {
-    Tail tail = row.tails.get(apex);
+    Tail tail = tails.get(apex);
     return tail == null ? null : tail.islands().get(island);
   }
 
   public void noteSent(Name apex, String island, Sent sent) {
-    requireNonNull(row.tails.get(apex)).islands().put(island, sent);
+    tails.set(apex, requireNonNull(tails.get(apex)).withIslands(all -> all.put(island, sent)));
   }
 
   /** By island, the tails that are being sent. It is a live view, only for reading. */
@@ -141,12 +161,14 @@ public final class Tails {
   /** Takes an island off a tail, and returns whether that has ended the tail. */
   public boolean remove(Name apex, String island) {
     endSending(apex, island);
-    Tail tail = row.tails.get(apex);
-    boolean ends =
-        tail != null && tail.islands().remove(island) != null && tail.islands().isEmpty();
+    Tail tail = tails.get(apex);
+    if (tail == null || !tail.islands.containsKey(island)) {
+      return false;
+    }
+    boolean ends = tail.islands.size() == 1;
+    tails.set(apex, ends ? null : tail.withIslands(all -> all.remove(island)));
     if (ends) {
-      row.tails.remove(apex);
-      row.tailsAwaitingHolder.remove(apex);
+      awaitingHolder.remove(apex);
     }
     return ends;
   }

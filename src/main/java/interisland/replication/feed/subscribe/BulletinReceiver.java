@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import interisland.base.codec.MalformedException;
 import interisland.cluster.state.Preparation;
+import interisland.dns.Name;
 import interisland.replication.feed.model.Carryover;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.ToldList;
@@ -18,11 +19,13 @@ import interisland.replication.feed.wire.ListedDeeds;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Timeline;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,8 +173,21 @@ public final class BulletinReceiver {
     return known.list();
   }
 
+  private static void takeResumptions(Feed feed, FeedMessage.Bulletin bulletin) {
+    if (!bulletin.inPart()) {
+      feed.told.setAll(bulletin.resumptions());
+      return;
+    }
+    List<Name> apexes = new ArrayList<>(FeedMessage.Entry.apexes(bulletin.entries()));
+    bulletin.delisted().stream()
+        .flatMap(id -> Stream.ofNullable(feed.catalog.get(id)))
+        .forEach(gone -> apexes.add(gone.apex()));
+    feed.told.merge(bulletin.resumptions(), apexes);
+  }
+
   private void end(Feed feed) {
     feed.incoming.endLong();
+    heartbeats.stirAll();
     claimsChanged.run();
     readings.remove(feed.origin);
     context.store().delete(key(feed));
@@ -242,7 +258,7 @@ public final class BulletinReceiver {
           list.bulletin.complete() && news != null && feed.timeline.doubtsStart(news);
       feed.incoming.judged(forgottenFrom, startInDoubt);
       if (list.bulletin.reshapes()) {
-        feed.heartbeat.noteResumptions(list.bulletin.resumptions());
+        takeResumptions(feed, list.bulletin);
       }
       feed.timeline.take(news, told.time(), feed.heartbeat.nextVersion());
       if (list.bulletin.complete()) {
@@ -251,6 +267,7 @@ public final class BulletinReceiver {
       list.bulletin.seams().forEach(feed.seams::set);
       takeCaveats(feed, list.bulletin, true);
       if (feed.list(deeds)) {
+        heartbeats.stirAll();
         claimsChanged.run();
       }
       return beat;

@@ -153,7 +153,7 @@ public final class FeedReceiver {
             .anyMatch(
                 copy -> {
                   Name apex = feed.catalog.require(copy.last().id()).apex();
-                  Long first = feed.heartbeat.resumptions().firstCopies().get(apex);
+                  Long first = feed.told.all().firstCopies().get(apex);
                   if (first == null
                       || copy.head().sequence() <= first
                       || feed.held(copy.last().id()) != null) {

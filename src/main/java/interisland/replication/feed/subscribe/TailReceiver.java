@@ -281,7 +281,7 @@ public record TailReceiver(Context context, Registry registry, Replicas replicas
         // Until the list that tells of this tail has come, a first copy may be on its way.
         return from != null
             && from.wants(apex)
-            && from.heartbeat.resumptions().tails().getOrDefault(apex, -1L)
+            && from.told.all().tails().getOrDefault(apex, -1L)
                 < (subscribed ? place.sequence() : 0);
       }
       return !zone.info().origin().equals(context.island())

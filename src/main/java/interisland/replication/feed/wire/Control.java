@@ -66,6 +66,8 @@ public record Control(String origin, long session, Body body) {
    * Starts a session, in place of any other, from the list and the zones that are held.
    *
    * @param more whether another opening follows, with more positions
+   * @param merges whether the sender can take {@link Resumptions} in part. Only an opening of 0.7,
+   *     which appends nothing, cannot
    */
   public record Open(
       List<ZonePattern> patterns,
@@ -73,8 +75,19 @@ public record Control(String origin, long session, Body body) {
       long beat,
       byte[] root,
       List<Position> positions,
-      boolean more)
-      implements Body {}
+      boolean more,
+      boolean merges)
+      implements Body {
+    public Open(
+        List<ZonePattern> patterns,
+        long epoch,
+        long beat,
+        byte[] root,
+        List<Position> positions,
+        boolean more) {
+      this(patterns, epoch, beat, root, positions, more, true);
+    }
+  }
 
   /** Gives the session's patterns again, with more among them. */
   public record Widen(List<ZonePattern> patterns) implements Body {}
@@ -449,13 +462,15 @@ public record Control(String origin, long session, Body body) {
         Open open =
             new Open(
                 patterns(in), in.varint() - 1, number(in), in.sized(), positions(in), in.u8() == 1);
+        boolean merges = in.remaining() > 0;
         yield new Open(
             ManyPatterns.read(open.patterns, in),
             open.epoch,
             open.beat,
             open.root,
             open.positions,
-            open.more);
+            open.more,
+            merges);
       }
       case WIDEN -> new Widen(ManyPatterns.read(patterns(in), in));
       case ACKNOWLEDGE ->

@@ -43,7 +43,15 @@ public sealed interface FeedMessage {
   }
 
   /** A listing, without its shape if the subscriber has that. */
-  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {}
+  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {
+    /** The zones that these entries add, or give another shape. */
+    public static List<Name> apexes(List<Entry> entries) {
+      return entries.stream()
+          .flatMap(each -> Stream.ofNullable(each.shape))
+          .map(Listing.Shape::apex)
+          .toList();
+    }
+  }
 
   /**
    * A heartbeat, with the changes that bring the subscriber's zone list to its root. The root
@@ -53,6 +61,7 @@ public sealed interface FeedMessage {
    * @param timeline null if the subscriber has the origin's timeline as it is
    * @param deeds null if the subscriber has them, or the list has none
    * @param resumptions they count only if the list {@link #reshapes}
+   * @param inPart whether their first copies and strands are only those of the zones that it adds
    * @param seams all those of each zone whose seams have changed; they are not signed
    * @param caveats all of them if the list is complete; they are not signed either
    */
@@ -64,6 +73,7 @@ public sealed interface FeedMessage {
       Timeline.@Nullable News timeline,
       @Nullable ListedDeeds deeds,
       Resumptions resumptions,
+      boolean inPart,
       SortedMap<Name, List<Seam>> seams,
       CaveatChanges caveats)
       implements FeedMessage {
@@ -82,6 +92,7 @@ public sealed interface FeedMessage {
           timeline,
           deeds,
           Resumptions.NONE,
+          false,
           Collections.emptySortedMap(),
           CaveatChanges.NONE);
     }
@@ -104,7 +115,7 @@ public sealed interface FeedMessage {
 
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
+      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : inPart ? 2 : 0);
       out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
       ByteWriter table = new ByteWriter();
       ListedDeeds.write(table, deeds);
@@ -168,7 +179,7 @@ public sealed interface FeedMessage {
     }
 
     private static Bulletin read(ByteReader in) {
-      boolean complete = in.u8() == 1;
+      int scope = in.u8();
       SignedHeartbeat beat = readBeat(in);
       ByteReader table = Packing.read(in);
       ListedDeeds deeds = ListedDeeds.read(table);
@@ -187,12 +198,13 @@ public sealed interface FeedMessage {
       List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
       return new Bulletin(
           beat,
-          complete,
+          scope == 1,
           entries,
           delisted,
           table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
           deeds,
           Resumptions.read(table),
+          scope == 2,
           Seam.read(table),
           CaveatChanges.read(table));
     }

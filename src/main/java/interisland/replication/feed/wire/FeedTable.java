@@ -49,6 +49,8 @@ public enum FeedTable {
   LAST_APPLIED(85),
   REPLY_TIMES(90),
   NAME_ROOM(97),
+  FEED_ZONES(100),
+  TENURE_ZONES(101),
   TAIL_STEPS(Keyspace.FILED + 21),
   DISCARDED_RECORDS(Keyspace.FILED + 20),
   LESSONS(Keyspace.FILED + 12);

@@ -21,18 +21,23 @@ final class ManyPatterns {
     return patterns.size() > Choice.MAX_PATTERNS ? List.of(ZonePattern.ALL) : patterns;
   }
 
+  /** Appends their count, which is 0 if the brief ones will do, and then them. */
   static void append(ByteWriter out, List<ZonePattern> patterns) {
-    if (patterns.size() > Choice.MAX_PATTERNS
-        && patterns.stream().mapToLong(each -> each.name().length() + 2L).sum() <= MAX_BYTES) {
-      out.varint(patterns.size());
+    boolean follow =
+        patterns.size() > Choice.MAX_PATTERNS
+            && patterns.stream().mapToLong(each -> each.name().length() + 2L).sum() <= MAX_BYTES;
+    out.varint(follow ? patterns.size() : 0);
+    if (follow) {
       patterns.forEach(pattern -> out.sized(pattern.name().wire()));
     }
   }
 
   /** The appended patterns, or else those in brief. */
   static List<ZonePattern> read(List<ZonePattern> brief, ByteReader in) {
-    return in.remaining() == 0 || !brief.equals(List.of(ZonePattern.ALL))
-        ? brief
-        : Packing.list(in, MAX_BYTES / 4, () -> new ZonePattern(Name.fromWire(in.sized())));
+    List<ZonePattern> appended =
+        in.remaining() == 0 || !brief.equals(List.of(ZonePattern.ALL))
+            ? List.of()
+            : Packing.list(in, MAX_BYTES / 4, () -> new ZonePattern(Name.fromWire(in.sized())));
+    return appended.isEmpty() ? brief : appended;
   }
 }

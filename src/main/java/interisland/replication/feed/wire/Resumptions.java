@@ -22,6 +22,11 @@ public record Resumptions(
       new Resumptions(
           Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
 
+  public Resumptions copy() {
+    return new Resumptions(
+        new TreeMap<>(tails), new TreeMap<>(firstCopies), new TreeMap<>(strands));
+  }
+
   void write(ByteWriter out) {
 
     for (SortedMap<Name, Long> zones : List.of(tails, firstCopies)) {

@@ -28,7 +28,9 @@ class FeedAgendaTest {
         new Context(
             earth.replica.state, earth.ledger, earth.transport, earth.directory, earth.suffixes);
     for (int i = 1000; i < 1000 + FEEDS; i++) {
-      feeds.put("o" + i, new Feed(context, new Lineages(context.store()), "o" + i, new FeedRow()));
+      feeds.put(
+          "o" + i,
+          new Feed(context, new Lineages(context.store()), "o" + i, new FeedRow(), _ -> {}));
     }
   }
 
