@@ -1,7 +1,7 @@
 """Input: Luna runs 4e555b16f and was once restored, so depot.earth. arrives there closed. Luna adds the export and acknowledges two updates.
   It is upgraded, acknowledges two more, and the suffix is opened. Mars subscribes and runs this checkout. No link fails.
 Fault: Mars skips serials by a full copy, with no order, and raises neither `zone-stopped` nor `serials-skipped`.
-Right: Mars has every serial, as Luna still has that history. At the least it raises `serials-skipped`, as the changelog says.
+Right: Mars has every serial, as Luna still has that history.
 Promises: B14, F1, P4 of promises.md ("Any other such copy is refused, or reported").
 Cause: 0.7 noted no UnopenedZones.Start, so followers start at the version of the switch. It wrote no Breaks row either, and no row means "an order".
 With --control Luna is upgraded before its first update.
@@ -72,6 +72,6 @@ def told():
 
 assert wait(lambda: told() or history()[-1] == shown[-1], 90), alarms("mars")
 verdict(
-    wait(lambda: told() or history()[-len(shown) :] == shown, 15),
+    wait(lambda: history()[-len(shown) :] == shown, 15) and not told(),
     f"Luna acknowledged {shown}, and Mars's history has {history()}; alarms at Mars: {alarms('mars')}",
 )

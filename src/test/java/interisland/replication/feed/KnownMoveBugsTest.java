@@ -13,21 +13,6 @@ import org.junit.jupiter.api.Test;
 /** Faults of moves that are not mended. See journal/moves-left-open.md. */
 class KnownMoveBugsTest extends AbsentSubscriber {
   @Test
-  @KnownBug("restored-taker-ends-the-tail")
-  void aSubscriberGetsTheGiversTailThoughTheTakerIsRestored() {
-    startAndCutMarsOff();
-    edit(earth, 2);
-    move(earth, luna);
-    restoreLuna();
-    earth.order(new FeedCommand.Adopt("luna"));
-    sea.run(70_000);
-    List<Integer> serials = serialsAtMars();
-    reconnect();
-
-    assertThat(serials).as("restored-taker-ends-the-tail").contains(3);
-  }
-
-  @Test
   @KnownBug("serial-reused-ahead-of-papers")
   void aFileThatIsAddedAheadOfItsPapersReusesNoSerial() {
     startAndCutMarsOff();

@@ -405,4 +405,47 @@ class OddMovesTest extends AbsentSubscriber {
     move(titan, luna);
     assertMarsGetsEverySerial(luna);
   }
+
+  @Test
+  void aSubscriberGetsTheGiversTailThoughTheTakerIsRestored() {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    move(earth, luna);
+    restoreAndAdoptLuna();
+    List<Integer> serials = serialsAtMars();
+    reconnect();
+
+    assertThat(serials).contains(3);
+    sea.awaitEqual(FARM, luna, mars);
+    passAnHour();
+    assertThat(mars.alarms()).isEmpty();
+    assertNothingIsKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfTheTakerHasHiddenTheZone(boolean afterTheRestore) {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    move(earth, luna);
+    if (afterTheRestore) {
+      restoreAndAdoptLuna();
+    }
+    luna.order(new FeedCommand.Hide(Archipelago.patterns(FARM)));
+    edit(luna, 1);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns(FARM)));
+    if (!afterTheRestore) {
+      restoreAndAdoptLuna();
+    }
+    sea.run(70_000);
+
+    assertMarsIsSentNoTail();
+    sea.awaitEqual(FARM, luna, mars);
+  }
+
+  private void restoreAndAdoptLuna() {
+    restoreLuna();
+    earth.order(new FeedCommand.Adopt("luna"));
+    passAnHour();
+  }
 }

@@ -1,5 +1,6 @@
 package interisland.replication.feed;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
@@ -127,21 +128,36 @@ class SkipGuardTest extends AbsentSubscriber {
     assertThat(mars.alarms()).isEmpty();
   }
 
-  @Test
-  @KnownBug("old-waiver")
-  void aDismissalThatLeftNoGapAllowsNoLaterOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDismissalThatLeftNoGapAllowsNoLaterOne(boolean changed) {
     startAndCutMarsOff();
     earth.order(new FeedCommand.Dismiss("mars"));
-    edit(earth, 1);
+    edit(earth, changed ? 1 : 0);
     reconnect();
-    edit(earth, 1);
+    edit(earth, changed ? 1 : 0);
     sea.awaitEqual(FARM, earth, mars);
     cutMarsOff();
     moveAndLoseTheTail();
     reconnect();
-    sea.run(130_000);
 
-    assertThat(mars.alarms()).as("old-waiver").isNotEmpty();
+    requireStoppedUntilARefill(luna, changed ? 3 : 1);
+  }
+
+  @Test
+  void norDoesAnOldOneAtTheTaker() {
+    startAndCutMarsOff();
+    mars.order(new FeedCommand.Subscribe(Archipelago.patterns("luna.")));
+    reconnect();
+    cutMarsOff();
+    luna.order(new FeedCommand.Dismiss("mars"));
+    reconnect();
+    sea.run(130_000);
+    cutMarsOff();
+    moveAndLoseTheTail();
+    reconnect();
+
+    requireStoppedUntilARefill(luna);
   }
 
   private void writeMoreThanIsKept() {
@@ -158,6 +174,10 @@ class SkipGuardTest extends AbsentSubscriber {
   }
 
   private void requireStoppedUntilARefill(Island origin) {
+    requireStoppedUntilARefill(origin, 1);
+  }
+
+  private void requireStoppedUntilARefill(Island origin, int stoppedAt) {
     mars.restart();
     mars.order(new FeedCommand.Retry(APEX));
     sea.run(130_000);
@@ -166,7 +186,7 @@ class SkipGuardTest extends AbsentSubscriber {
         .singleElement()
         .asString()
         .startsWith("zone-stopped " + origin.name)
-        .contains(FARM + " from serial 1 to", "refill " + FARM);
+        .contains(FARM + " from serial " + stoppedAt + " to", "refill " + FARM);
 
     mars.order(new FeedCommand.Refill(APEX));
     sea.awaitEqual(FARM, origin, mars);

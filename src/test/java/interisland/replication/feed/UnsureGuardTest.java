@@ -1,5 +1,8 @@
 package interisland.replication.feed;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.Cbor;
@@ -81,6 +84,47 @@ class UnsureGuardTest extends AbsentSubscriber {
     reconnect();
 
     assertMarsReportsTheSkip(luna);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void changesThatAnUpgradedTakerMadeUnderAClosedSuffixAreNotSkipped(
+      boolean papersLate, boolean subscribed) {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    restoreLuna();
+    if (subscribed) {
+      luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+      edit(earth, 2);
+    }
+    if (papersLate) {
+      addBeforeThePapers(luna, earth);
+    } else {
+      move(earth, luna);
+    }
+    edit(luna, 2);
+    upgrade(luna);
+    sea.couriers.release("luna");
+    edit(luna, 2);
+    open(luna);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void unlessItHidTheZoneMeanwhile() {
+    startAndCutMarsOff();
+    restoreLuna();
+    move(earth, luna);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    edit(luna, 2);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
+    upgrade(luna);
+    open(luna);
+    reconnect();
+
+    sea.awaitEqual(FARM, luna, mars);
+    assertThat(mars.ledger.oldestSequence(APEX)).isEqualTo(luna.zone(FARM).head().sequence());
   }
 
   @Test
@@ -174,7 +218,9 @@ class UnsureGuardTest extends AbsentSubscriber {
           byte[] key = FeedTable.SETTINGS.key().toBytes();
           var settings = Cbor.decode(store.get(key), Registry.Settings.class);
           settings.guardsSkips = false;
-          store.put(key, Cbor.encode(settings));
+          ObjectNode row = Cbor.decode(Cbor.encode(settings), ObjectNode.class);
+          row.withObject("tenures").remove("unopened");
+          store.put(key, Cbor.encode(row));
           at.feeds.reload();
         });
   }

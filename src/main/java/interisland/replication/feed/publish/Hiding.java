@@ -60,7 +60,7 @@ public final class Hiding {
         if (listing != null && registry.get().isHidden(apex)) {
           delisted.add(listing.id());
         }
-        registry.get().tenures.unopened.forget(apex);
+        registry.get().tenures.forgetPast(apex);
         registry.get().tenures.breaks.ordered(apex);
         follow(apex);
       }

@@ -167,10 +167,17 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
-  /** The histories of our own zones have ended. Those of moved and awaited zones go on. */
+  /**
+   * The histories of our own zones have ended. Those of moved and awaited zones go on, and so do
+   * the tails that earlier holders keep.
+   */
   private void restored() {
     Feed own = registry.takeOwn();
     for (Name apex : own.followers.zones()) {
+      Strand strand = own.followers.strand(apex);
+      if (strand != null && own.followers.first(apex) != Cursor.NONE) {
+        registry.tenures.state.restoredStrands.put(apex, strand.began());
+      }
       if (!registry.tenures.awaited().containsKey(apex)) {
         own.followers.of(apex).forEach(island -> dropFollower(apex, island));
       }
@@ -262,6 +269,12 @@ public record Partings(Context context, Registry registry) {
     }
     noteWithdrawals();
     Resumptions told = new Resumptions(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    registry.tenures.state.restoredStrands.forEach(
+        (apex, began) -> {
+          if (isOurs(apex) && isPublished(apex)) {
+            told.strands().put(apex, began);
+          }
+        });
     kept()
         .forEach(
             place ->

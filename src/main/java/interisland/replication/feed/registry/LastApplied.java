@@ -34,9 +34,19 @@ public record LastApplied(Context context, Registry registry) {
    * A version, and the listing under which the replica last took a copy.
    *
    * @param listed {@link ListedAt#UNKNOWN} if the replica left it under release 0.7
-   * @param waived whether an order has allowed a gap after it
+   * @param newestAt the last time at which the replica is known to have had its origin's newest
+   *     version
+   * @param waivedAt when an order last allowed a gap, or {@link #NEVER}
    */
-  public record Mark(String origin, ListedAt listed, int serial, byte[] digest, boolean waived) {}
+  public record Mark(
+      String origin, ListedAt listed, int serial, byte[] digest, long newestAt, long waivedAt) {
+    /** An order that the replica has caught up with has left no gap, and allows no later one. */
+    public boolean isWaived() {
+      return waivedAt >= newestAt;
+    }
+  }
+
+  private static final long NEVER = -1;
 
   /** The mark of a zone that this island subscribes to, be its replica here or not. */
   public @Nullable Mark of(Name apex) {
@@ -51,11 +61,20 @@ public record LastApplied(Context context, Registry registry) {
     }
     int serial = Serials.of(requireNonNull(zone.soa()));
     byte[] digest = zone.head().digest();
+    long newestAt = context.editor().snapshot().confirmedAt(zone);
     if (stored == null) {
       ListedAt listed = hasLeftListing(feed, apex) ? ListedAt.UNKNOWN : present(feed, apex);
-      return new Mark(feed.origin, listed, serial, digest, false);
+      return new Mark(feed.origin, listed, serial, digest, newestAt, NEVER);
     }
-    return new Mark(stored.origin, stored.listed, serial, digest, stored.waived);
+    newestAt = isFollowed(feed, apex) ? Math.max(newestAt, stored.newestAt) : stored.newestAt;
+    return new Mark(stored.origin, stored.listed, serial, digest, newestAt, stored.waivedAt);
+  }
+
+  private static boolean isFollowed(Feed feed, Name apex) {
+    Listing listing = feed.catalog.get(apex);
+    return listing != null
+        && feed.holdings.get(listing.id()) != null
+        && !feed.forks.hasNumber(listing.id());
   }
 
   /** Whether the zone has a newer listing than its replica. Release 0.7 stored no mark then. */
@@ -110,7 +129,9 @@ public record LastApplied(Context context, Registry registry) {
   public boolean waive(Name apex) {
     Mark mark = of(apex);
     if (mark != null) {
-      put(apex, new Mark(mark.origin, mark.listed, mark.serial, mark.digest, true));
+      // The clock may be behind the replica, as after a restore.
+      long now = Math.max(context.replica().time(), mark.newestAt);
+      put(apex, new Mark(mark.origin, mark.listed, mark.serial, mark.digest, mark.newestAt, now));
     }
     return askAgain(apex);
   }
@@ -128,16 +149,18 @@ public record LastApplied(Context context, Registry registry) {
   /** This island was dismissed from the origin's feed. A deed to that origin may be on its way. */
   public void dismissed(String origin) {
     waiveAll(origin::equals);
-    registry.settings.dismissedFrom.add(origin);
+    registry.settings.dismissedFrom.merge(origin, context.replica().time(), Math::max);
   }
 
   /**
-   * Whether the zone has moved since its mark, by way of an island that once dismissed this one.
+   * Whether the zone has moved since its mark, by way of an island that has dismissed this one
+   * since.
    */
   public boolean mayHaveMissedDismissal(Name apex, Mark mark) {
     return holders(apex)
         .filter(island -> !island.equals(mark.origin))
-        .anyMatch(registry.settings.dismissedFrom::contains);
+        .anyMatch(
+            island -> registry.settings.dismissedFrom.getOrDefault(island, NEVER) >= mark.newestAt);
   }
 
   /** The islands that may have had transactions which follow the zone's mark. */

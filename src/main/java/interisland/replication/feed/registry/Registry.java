@@ -26,7 +26,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -84,9 +83,9 @@ public final class Registry {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     public boolean guardsSkips;
 
-    /** The origins whose feeds this island has been dismissed from. */
+    /** When this island last heard that it was dismissed from each origin's feed. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
-    NavigableSet<String> dismissedFrom = new TreeSet<>();
+    SortedMap<String, Long> dismissedFrom = new TreeMap<>();
 
     /** By each earlier epoch, the last heartbeat whose hides are known, from a backup or a note. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)

@@ -119,6 +119,10 @@ public final class Tenures {
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     SortedMap<Name, UnopenedZones.Start> unopened = new TreeMap<>();
 
+    /** Where the strands of our restored zones began, if those had followers in the backup. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public SortedMap<Name, Long> restoredStrands = new TreeMap<>();
+
     /** The private names of our root and {@code arpa} zones, with whether each is folded. */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public SortedMap<Name, Boolean> privateOutline = new TreeMap<>();
@@ -393,7 +397,7 @@ public final class Tenures {
    * suffixes below it that are no longer awaited, as it has brought their names.
    */
   public List<Name> replaced(Name apex) {
-    unopened.forget(apex);
+    forgetPast(apex);
     Papers.Promise promise = state.awaited.get(apex);
     Zone zone = context.zone(apex);
     reservations.replaced(apex);
@@ -477,7 +481,15 @@ public final class Tenures {
   private void forgetFirstVersion(Name apex) {
     state.addedAs.remove(apex);
     state.addedSoas.remove(apex);
+    forgetPast(apex);
+  }
+
+  /**
+   * No version of the zone but the present one may leave, as that may have had things taken out.
+   */
+  public void forgetPast(Name apex) {
     unopened.forget(apex);
+    state.restoredStrands.remove(apex);
   }
 
   /**

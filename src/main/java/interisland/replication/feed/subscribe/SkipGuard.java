@@ -68,7 +68,7 @@ record SkipGuard(Context context, Registry registry) {
   /** Only an order has an origin list a zone anew while it holds the suffix. */
   private static boolean isOrdered(
       Feed feed, Listing listing, LastApplied.Mark mark, ListedAt present) {
-    return mark.waived()
+    return mark.isWaived()
         || feed.refills.isOrdered(listing.id())
         || (mark.origin().equals(feed.origin)
             && mark.listed().since() == present.since()

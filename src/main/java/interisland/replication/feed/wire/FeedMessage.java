@@ -125,15 +125,20 @@ public sealed interface FeedMessage {
         timeline.write(table, beat.time());
       }
       // The table ends after the last of these parts that is needed.
-      boolean withSeams = !seams.isEmpty() || !caveats.isEmpty();
+      boolean withStrands = reshapes() && resumptions.hasBareStrands();
+      boolean withCaveats = withStrands || !caveats.isEmpty();
+      boolean withSeams = withCaveats || !seams.isEmpty();
       if (withSeams || (reshapes() && !resumptions.equals(Resumptions.NONE))) {
         resumptions.write(table);
       }
       if (withSeams) {
         Seam.write(table, seams);
       }
-      if (!caveats.isEmpty()) {
+      if (withCaveats) {
         caveats.write(table);
+      }
+      if (withStrands) {
+        resumptions.writeBareStrands(table);
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -185,16 +190,19 @@ public sealed interface FeedMessage {
                     id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
               });
       List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
-      return new Bulletin(
-          beat,
-          complete,
-          entries,
-          delisted,
-          table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
-          deeds,
-          Resumptions.read(table),
-          Seam.read(table),
-          CaveatChanges.read(table));
+      var bulletin =
+          new Bulletin(
+              beat,
+              complete,
+              entries,
+              delisted,
+              table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
+              deeds,
+              Resumptions.read(table),
+              Seam.read(table),
+              CaveatChanges.read(table));
+      bulletin.resumptions.readBareStrands(table);
+      return bulletin;
     }
   }
 

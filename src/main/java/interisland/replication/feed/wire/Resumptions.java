@@ -1,5 +1,7 @@
 package interisland.replication.feed.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
@@ -14,7 +16,8 @@ import java.util.TreeMap;
  *
  * @param tails the sequence at which each zone left, if its last transactions can be asked for
  * @param firstCopies the sequence at which each zone entered, if a copy of that version is kept
- * @param strands for each of those zones, the version at which its strand began
+ * @param strands the version at which a zone's strand began: for each of those zones, and for each
+ *     whose first copy a restore has lost
  */
 public record Resumptions(
     SortedMap<Name, Long> tails, SortedMap<Name, Long> firstCopies, SortedMap<Name, Long> strands) {
@@ -28,7 +31,28 @@ public record Resumptions(
       out.varint(zones.size());
       zones.forEach((apex, sequence) -> out.sized(apex.wire()).varint(sequence));
     }
-    strands.values().forEach(out::u64);
+    firstCopies.keySet().forEach(apex -> out.u64(requireNonNull(strands.get(apex))));
+  }
+
+  boolean hasBareStrands() {
+    return strands.size() > firstCopies.size();
+  }
+
+  /** The strands that have no first copy came with 0.8, so they go at the end of a list. */
+  void writeBareStrands(ByteWriter out) {
+    out.varint(strands.size() - firstCopies.size());
+    strands.forEach(
+        (apex, began) -> {
+          if (!firstCopies.containsKey(apex)) {
+            out.sized(apex.wire()).u64(began);
+          }
+        });
+  }
+
+  void readBareStrands(ByteReader in) {
+    for (int left = in.remaining() == 0 ? 0 : in.count(Catalog.MAX_ZONES); left > 0; left--) {
+      strands.put(Name.fromWire(in.sized()), in.u64());
+    }
   }
 
   static Resumptions read(ByteReader in) {
