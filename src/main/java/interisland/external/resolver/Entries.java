@@ -31,14 +31,15 @@ final class Entries {
   private final byte[] countsKey;
   private final Predicate<Name> isHeld;
   private final int[] byWeight = new int[Rank.FLOOD + 1];
+  private int preloaded;
   private int size;
   private int failing;
 
   /** Format 6 had no index. This is the first row that may not be in it yet, or empty for none. */
   private byte[] unindexed;
 
-  /** By weight, a key before which no rank lies. It spares a scan the tombstones there. */
-  private final byte[][] firstRanks = new byte[Rank.FLOOD + 1][];
+  /** By weight from the least on, a key before which no rank lies. It spares a scan the tombstones there. */
+  private final byte[][] firstRanks = new byte[Rank.FLOOD + 1 - Rank.PRELOADED][];
 
   Entries(Store store, Name apex, Predicate<Name> isHeld) {
     this.store = store;
@@ -46,7 +47,7 @@ final class Entries {
     rows = Keyspace.OUTSIDE.key(3).raw(apex.wire()).toBytes();
     ranks = Keyspace.OUTSIDE.key(10).raw(apex.wire()).toBytes();
     countsKey = Keyspace.OUTSIDE.key(11).raw(apex.wire()).toBytes();
-    Arrays.setAll(firstRanks, this::ranksOf);
+    Arrays.setAll(firstRanks, place -> ranksOf(place + Rank.PRELOADED));
     byte[] counts = store.get(countsKey);
     if (counts == null) {
       forEach((name, entry) -> count(name, entry, 1));
@@ -55,9 +56,10 @@ final class Entries {
     }
     ByteReader in = new ByteReader(counts);
     Arrays.setAll(byWeight, _ -> in.count(Integer.MAX_VALUE));
-    size = IntStream.of(byWeight).sum();
-    failing = in.count(size);
+    failing = in.count(Integer.MAX_VALUE);
     unindexed = in.sized();
+    preloaded = in.remaining() == 0 ? 0 : in.count(Integer.MAX_VALUE);
+    size = IntStream.of(byWeight).sum() + preloaded;
   }
 
   int size() {
@@ -71,7 +73,7 @@ final class Entries {
 
   /** Whether any name is not preloaded. */
   boolean anyCanGiveWay() {
-    return byWeight[Rank.PRELOADED] < size;
+    return preloaded < size;
   }
 
   @Nullable Entry get(Name name) {
@@ -115,7 +117,7 @@ final class Entries {
 
   /**
    * Some of the names that give way first. It gives none until enough calls have completed the
-   * index.
+   * index. Names that may be preloaded go only to leave the others as much room as floods have.
    */
   List<Name> firstToGo(int limit, int floodShare) {
     if (unindexed.length > 0) {
@@ -126,20 +128,33 @@ final class Entries {
     if (unindexed.length > 0) {
       return List.of();
     }
+    int doubtful = byWeight[Rank.MAYBE_PRELOADED];
+    if (doubtful > 0 && size - preloaded - doubtful <= Math.max(1, floodShare)) {
+      return oldest(Rank.MAYBE_PRELOADED, limit).stream().filter(this::mayBeFirstName).toList();
+    }
     int floods = byWeight[Rank.FLOOD];
     int weight = Rank.FLOOD - 1;
     while (weight > Rank.PRELOADED && byWeight[weight] == 0) {
       weight--;
     }
-    int excess = weight == Rank.PRELOADED ? floods : floods - floodShare;
+    int excess = weight < Rank.ORDINARY ? floods : floods - floodShare;
     return excess > 0 ? oldest(Rank.FLOOD, Math.min(limit, excess)) : oldest(weight, limit);
+  }
+
+  /** A name that no host has used came by an order, and is ranked so from now on. */
+  private boolean mayBeFirstName(Name name) {
+    Entry entry = Objects.requireNonNull(get(name));
+    if (entry.isUnused()) {
+      put(name, entry.with(new Rank(Rank.PRELOADED, entry.rank().position())));
+    }
+    return !entry.isUnused();
   }
 
   private List<Name> oldest(int weight, int limit) {
     List<Page.Row> first =
-        Page.read(store, firstRanks[weight], Store.after(ranksOf(weight)), limit).rows();
+        Page.read(store, firstRanks[weight - Rank.PRELOADED], Store.after(ranksOf(weight)), limit).rows();
     if (!first.isEmpty()) {
-      firstRanks[weight] = first.getFirst().key();
+      firstRanks[weight - Rank.PRELOADED] = first.getFirst().key();
     }
     return first.stream()
         .map(row -> Name.fromWire(row.key(), ranks.length + 1 + Long.BYTES))
@@ -175,22 +190,26 @@ final class Entries {
 
   private void count(Name name, Entry entry, int change) {
     size += change;
-    byWeight[entry.rank().weight()] += change;
+    if (entry.rank().weight() == Rank.PRELOADED) {
+      preloaded += change;
+    } else {
+      byWeight[entry.rank().weight()] += change;
+    }
     failing += entry.failingSince() != 0 && isHeld.test(name) ? change : 0;
   }
 
   private void saveCounts() {
     ByteWriter out = new ByteWriter();
     IntStream.of(byWeight).forEach(out::varint);
-    store.put(countsKey, out.varint(failing).sized(unindexed).toBytes());
+    store.put(countsKey, out.varint(failing).sized(unindexed).varint(preloaded).toBytes());
   }
 
   private void index(Name name, Entry entry) {
     byte[] key = rankKey(name, entry.rank());
     store.put(key, new byte[0]);
     int weight = entry.rank().weight();
-    if (Arrays.compareUnsigned(key, firstRanks[weight]) < 0) {
-      firstRanks[weight] = key;
+    if (Arrays.compareUnsigned(key, firstRanks[weight - Rank.PRELOADED]) < 0) {
+      firstRanks[weight - Rank.PRELOADED] = key;
     }
   }
 

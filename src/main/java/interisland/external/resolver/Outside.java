@@ -249,7 +249,7 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   public boolean isPreloaded(Name name) {
     OutsideZone zone = home(name);
     Entry entry = zone == null ? null : zone.entry(name);
-    return entry != null && entry.rank().weight() == Rank.PRELOADED;
+    return entry != null && entry.rank().weight() < Rank.ORDINARY;
   }
 
   @Override
@@ -467,9 +467,9 @@ public final class Outside implements StateModule<OutsideCommand>, NameResolver 
   }
 
   private boolean wantTarget(Name target, int weight) {
-    Turn order = weight == Rank.PRELOADED ? Turn.ORDERED : Turn.MIDDLE;
+    Turn turn = weight < Rank.ORDINARY ? Turn.ORDERED : new Turn(Turn.MIDDLE.level(), weight);
     Zone home = Misses.source(replica.zones().snapshot(), target);
-    return home != null && wanted(home.apex(), target, new Turn(order.level(), weight));
+    return home != null && wanted(home.apex(), target, turn);
   }
 
   /** The name that a lookup of this one misses, if a resolver here is to bring it. */

@@ -98,11 +98,15 @@ final class OutsideZone {
   /**
    * When a name gives way: the heaviest first, and of those the longest unused.
    *
-   * @param weight one of the three below. Rows of format 7 have those in between too
+   * @param weight one of the four below. Rows of format 7 have those in between too
    * @param position that of the log entry of its last use, or of the one that set the weight
    */
   record Rank(int weight, long position) {
-    static final int PRELOADED = 0;
+    static final int PRELOADED = -1;
+
+    /** In a row of format 7: a preloaded name, or some host's first. */
+    static final int MAYBE_PRELOADED = 0;
+
     static final int ORDINARY = 1;
 
     /** The name of a host that floods the resolver, or one that no host has used. */
@@ -172,6 +176,7 @@ final class OutsideZone {
             || entry.isUnused()
             || Math.abs(replica.time() - entry.usedAt) >= USE_STEP_MS)) {
       int weight = entry.rank.weight;
+      weight = weight == Rank.MAYBE_PRELOADED && entry.isUnused() ? Rank.PRELOADED : weight;
       // A report names no host, so it cannot take a name out of a flood.
       weight = weight == Rank.FLOOD && !entry.isUnused() ? weight : Math.min(weight, Rank.ORDINARY);
       entries.put(name, entry.used(replica.time()).with(new Rank(weight, replica.position())));

@@ -1,5 +1,9 @@
 package interisland.external.resolver;
 
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.Turn;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.base.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.dns.Name;
@@ -84,6 +88,46 @@ class FullResolverTest extends WayOutRig {
     askOnceEach(50);
 
     assertThat(isHeld(name)).isTrue();
+  }
+
+  @Test
+  void firstNamesOfTheLastReleaseGiveWayOnlyToLeaveOthersASmallShare() {
+    earth.replica.entry(
+        () -> outside.apply(new OutsideCommand.Preload(List.of(Name.of("www.earth")), false)));
+    world.scheduler.runFor(15_000);
+    askOnceEach(100 - (int) earth.zone("earth").size());
+    earth.replica.entry(
+        () -> {
+          var entries = new Entries(earth.replica.state.store(), APEX, _ -> true);
+          entries.forEach(
+              (name, entry) ->
+                  entries.put(name, entry.with(new OutsideZone.Rank(0, entry.rank().position()))));
+          outside.reload();
+        });
+
+    for (int i = 0; i < 20; i++) {
+      askOnceEach(1);
+      assertThat(isHeld("n" + hosts + ".earth.")).isTrue();
+    }
+
+    assertThat(isHeld("www.earth.")).isTrue();
+    assertThat(IntStream.rangeClosed(2, 100).filter(i -> isHeld("n" + i + ".earth.")).count())
+        .isGreaterThan(90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIslandOfTheLastReleaseOrdersOnlyWhatItPreloads(boolean preloaded) {
+    Name name = Name.of("www.earth.");
+    Turn turn = preloaded ? Turn.ORDERED : new Turn(Turn.of(0, 0).level(), 0);
+    ByteWriter message = new ByteWriter().u8(NameRequest.Message.TAG).varint(1).varint(1);
+    message.raw(NameRequest.of(NameRequest.Kind.ASK, name, turn).toBytes()).u8(0).varint(0);
+    mars.replica.entry(
+        () -> mars.transport.send("earth", Transport.Channel.REQUEST, message.toBytes()));
+    world.scheduler.runFor(15_000);
+
+    assertThat(isHeld("www.earth.")).isTrue();
+    assertThat(outside.isPreloaded(name)).isEqualTo(preloaded);
   }
 
   private Outside outsideOf(Island island) {

@@ -31,7 +31,7 @@ class ChangedSourceTest {
   private static final String NEW = "new.earth. 60 IN A 10.0.0.2";
   private static final String LATER = "later.earth. 60 IN A 10.0.0.3";
 
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
 
   @BeforeEach
   void follow() {
@@ -391,6 +391,13 @@ class ChangedSourceTest {
     assertThat(hosts())
         .as("primary-back-between-checks")
         .containsExactly("later.earth.", "new.earth.");
+  }
+
+  @Test
+  void inASmallZoneThatOneIsFoundOutAtOnce() {
+    rig = new Rig(Refresher::new);
+    follow();
+    soIsOneThatPassesOurSerialAfterTheSameLastStep();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package interisland.external.xfr;
 
+import interisland.cluster.state.StateContext;
+import java.util.function.BiFunction;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
@@ -133,8 +135,13 @@ final class Rig {
     this(new HeapShare());
   }
 
+  /** Its zones count as large, so it compares them whole only seldom, or for a reason. */
   Rig(HeapShare heap) {
-    refresher = new Refresher(replica.state, upstream, heap);
+    this((state, upstream) -> new Refresher(state, upstream, heap, Integer.MAX_VALUE));
+  }
+
+  Rig(BiFunction<StateContext, Upstream, Refresher> refreshers) {
+    refresher = refreshers.apply(replica.state, upstream);
     dialer.script = this::answer;
     refresher.start(new DnsClient(dialer, Clock.systemUTC()));
   }

@@ -1,5 +1,10 @@
 package interisland.replication.feed;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
+import interisland.replication.partial.wire.Envelope;
+import java.util.Arrays;
+import java.util.Set;
 import static interisland.zone.lookup.Answer.Status.MISS;
 import static interisland.zone.lookup.Answer.Status.NXDOMAIN;
 import static interisland.zone.lookup.Answer.Status.OK;
@@ -296,5 +301,42 @@ class CaveatsTest {
     assertThat(settled("z10001." + SHOP)).containsOnly(NXDOMAIN);
     assertThat(sea.bytes("earth", "hub") - bytes).isLessThan(1000);
     assertThat(settled("z9999." + SHOP)).containsOnly(MISS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void norDoesAHubParkItForSuchAnIsland(boolean old, boolean askedBefore) {
+    Name name = Name.of("www.db.apps." + SHOP);
+    for (Asker asker : List.of(hub, mars)) {
+      asker.island.order(new FeedCommand.Unsubscribe(Archipelago.patterns(SHOP)));
+    }
+    mars.partials.sources().trust(Set.of("hub"));
+    sea.run(70_000);
+    assertThat(settled("a." + SHOP)).containsOnly(NXDOMAIN);
+    lack("db.apps." + SHOP);
+    if (askedBefore) {
+      hub.ask(name.toString());
+      sea.run(SETTLE_MS);
+    }
+    sea.network.damage = sent -> old && sent.from().equals("mars") ? withoutLastByte(sent) : sent;
+
+    mars.ask(name.toString());
+    sea.run(SETTLE_MS);
+
+    assertThat(mars.partials.sources().report("earth").source()).isEqualTo("hub");
+    assertThat(mars.island.zone(SHOP).verdict(name) != null).isEqualTo(old);
+    assertThat(List.of(hub, mars)).allMatch(asker -> asker.status(name.toString()) == MISS);
+  }
+
+  /** Makes a message of requests that of version 0.7. */
+  private static StreamMessage withoutLastByte(StreamMessage sent) {
+    byte[] bytes = sent.bytes();
+    Envelope envelope = sent.channel() == Transport.Channel.REQUEST ? Envelope.read(bytes) : null;
+    return envelope == null
+            || envelope.kind() != Envelope.Kind.ASKING
+            || envelope.body()[0] != NameRequest.Message.TAG
+        ? sent
+        : new StreamMessage(
+            sent.from(), sent.to(), sent.channel(), Arrays.copyOf(bytes, bytes.length - 1));
   }
 }

@@ -45,9 +45,8 @@ class OvertakenListTest {
   }
 
   @Test
-  @KnownBug("split-after-a-set-back")
   void soItDoesAfterTheOriginsClockWasSetBack() {
-    assertThat(missesAfterTheClockWasFastBy(600_000)).as("split-after-a-set-back").isFalse();
+    assertThat(missesAfterTheClockWasFastBy(600_000)).isFalse();
   }
 
   private boolean missesAfterTheClockWasFastBy(long fastMs) {

@@ -258,7 +258,6 @@ class WantedNamesTest {
   }
 
   @Test
-  @KnownBug("KO90")
   void aNameStaysThoughASplitIsUndoneBeforeItsReplyHasCome() {
     earth.change("earth.", List.of(), ADDRESS);
     preload(WWW);
@@ -277,7 +276,6 @@ class WantedNamesTest {
     earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
 
     assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) != Status.OK, 60_000))
-        .as("KO90")
         .isFalse();
   }
 

@@ -74,6 +74,11 @@ final class HubOffer implements Offer, NameResolver {
   }
 
   @Override
+  public long lastList() {
+    return subscriptions.lists.lastList(origin);
+  }
+
+  @Override
   public boolean has(Zone zone) {
     return zone.info().origin().equals(origin);
   }
@@ -86,7 +91,7 @@ final class HubOffer implements Offer, NameResolver {
   /** A denial that the hub's own hosts would not get waits alone, however it came to be asked. */
   @Override
   public boolean isClosed(Name name) {
-    return awaitsList(name) || awaitsCaveat(name) || awaitsCuts(name);
+    return awaitsList(name) || (awaitsCaveat(name) && mayWait(name)) || awaitsCuts(name);
   }
 
   private boolean awaitsCuts(Name name) {
@@ -96,6 +101,11 @@ final class HubOffer implements Offer, NameResolver {
 
   private boolean awaitsCaveat(Name name) {
     return !isElsewhere(name) && UnknownCuts.awaitsCaveat(zones(), name);
+  }
+
+  /** A hub at 0.7 would stop a whole zone for a wildcard's name that waits. */
+  private boolean mayWait(Name name) {
+    return subscriber.written.doubtsWildcards || !UnknownCuts.isFromWildcard(zones(), name, _ -> false);
   }
 
   /** Only the origin's list shows which zone a name is in. */
@@ -109,7 +119,8 @@ final class HubOffer implements Offer, NameResolver {
   public long closedVersion() {
     long heartbeat = ways.heartbeatUnderCaveats(origin);
     boolean counts = heartbeat != 0 && subscriptions.passedOn.isAnyAskedAgain(subscriber);
-    return subscriptions.hubVersion() + (counts ? heartbeat << Integer.SIZE : 0);
+    long version = subscriptions.hubVersion() << 1 | (subscriber.written.doubtsWildcards ? 1 : 0);
+    return version + (counts ? heartbeat << Integer.SIZE : 0);
   }
 
   @Override

@@ -90,6 +90,9 @@ sealed interface Offer permits OwnOffer, HubOffer {
     return Reply.Relay.NONE;
   }
 
+  /** See {@link Reply.Extras#lastList}. */
+  long lastList();
+
   /** Whether a request has shown that the subscriber must ask the origin itself. */
   default boolean hasGivenUp() {
     return false;

@@ -45,6 +45,11 @@ record OwnOffer(
   }
 
   @Override
+  public long lastList() {
+    return lists.lastList(origin());
+  }
+
+  @Override
   public boolean has(Zone zone) {
     return zone.info().origin().equals(replica.island())
         && !lists.isHidden(zone.apex())
@@ -64,7 +69,7 @@ record OwnOffer(
 
   @Override
   public long closedVersion() {
-    return lists.closedVersion();
+    return lists.closedVersion() << 1 | (parksWildcards ? 1 : 0);
   }
 
   @Override

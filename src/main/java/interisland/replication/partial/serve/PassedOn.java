@@ -111,6 +111,9 @@ public final class PassedOn {
     } else if (!subscriptions.upstream.ask(subscriber.origin, name, request.turn(), confirms)) {
       return false;
     }
+    if (late && !subscriber.written.doubtsWildcards && mayBeParked(subscriber)) {
+      subscriptions.upstream.follow(subscriber.origin, name); // its message ends a wildcard's wait
+    }
     // Only a name that is asked for again has the last turn.
     List<Name> again =
         asks && request.turn().equals(Turn.LAST)

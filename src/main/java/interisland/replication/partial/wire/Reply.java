@@ -36,6 +36,7 @@ public record Reply(
   private static final int HAS_PAIRS = 8;
   private static final int RELAYED = 16;
   private static final int TAKES_TAGS = 32;
+  private static final int FOLLOWS_LIST = 64;
 
   /**
    * What a hub adds to a reply, whose time is its own.
@@ -59,6 +60,7 @@ public record Reply(
    * @param paired the names that get two answers, of which only the second ends the wait. Either
    *     may be in a later message, if a reply was too long for one
    * @param takesTags whether the origin reads {@link NameRequest.Message#used}
+   * @param lastList the number of the last zone list that the writer had of this origin, or 0
    */
   public record Extras(
       long previous,
@@ -68,7 +70,8 @@ public record Reply(
       List<Name> paired,
       boolean takesTags,
       Echo echo,
-      Relay relay) {
+      Relay relay,
+      long lastList) {
     static Extras read(ByteReader in) {
       long previous = Integer.toUnsignedLong(in.u32());
       int flags = in.u8();
@@ -82,7 +85,8 @@ public record Reply(
           (flags & HAS_PAIRS) == 0 ? List.of() : readNames(in),
           (flags & TAKES_TAGS) != 0,
           Echo.read(in),
-          (flags & RELAYED) == 0 ? Relay.NONE : new Relay(in.varint(), in.varint()));
+          (flags & RELAYED) == 0 ? Relay.NONE : new Relay(in.varint(), in.varint()),
+ (flags & FOLLOWS_LIST) == 0 ? 0 : in.varint());
     }
 
     void write(ByteWriter out) {
@@ -93,7 +97,8 @@ public record Reply(
                   | (takesTags ? TAKES_TAGS : 0)
                   | (findings.isEmpty() ? 0 : HAS_FINDINGS)
                   | (paired.isEmpty() ? 0 : HAS_PAIRS)
-                  | (relay.equals(Relay.NONE) ? 0 : RELAYED));
+                  | (relay.equals(Relay.NONE) ? 0 : RELAYED)
+ | (lastList == 0 ? 0 : FOLLOWS_LIST));
       if (!findings.isEmpty()) {
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
@@ -104,6 +109,9 @@ public record Reply(
       echo.write(out);
       if (!relay.equals(Relay.NONE)) {
         out.varint(relay.ageMs).varint(relay.aheadMs);
+      }
+      if (lastList != 0) {
+        out.varint(lastList);
       }
     }
   }
@@ -119,13 +127,15 @@ public record Reply(
         homeless,
         0,
         0,
-        new Extras(0, false, false, List.of(), List.of(), false, Echo.NONE, Relay.NONE));
+        new Extras(0, false, false, List.of(), List.of(), false, Echo.NONE, Relay.NONE, 0));
   }
 
-  /** This reply, with its time as the origin's clock may have shown it. */
-  public Reply byOriginsClock() {
-    return new Reply(
-        epoch, time + extras.relay.aheadMs, current, sections, homeless, number, late, extras);
+  /** This reply, with a time that can be compared with those of its origin's zone lists. */
+  public Reply placedAmong(ZoneLists lists, String origin) {
+    // The origin's clock may have been set back since a list that came before the reply.
+    long placed =
+        Math.max(time + extras.relay.aheadMs, lists.timeOfList(origin, epoch, extras.lastList));
+    return new Reply(epoch, placed, current, sections, homeless, number, late, extras);
   }
 
   public static Reply read(byte[] message) {

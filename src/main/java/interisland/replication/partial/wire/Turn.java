@@ -56,6 +56,11 @@ public record Turn(int level, int weight) {
     return weight == ORDERED.weight;
   }
 
+  /** Before 0.8 a host's first name had an order's weight, though at an earlier level. */
+  Turn ofEarlierVersion() {
+    return isOrdered() && level < BULK && !equals(URGENT) ? new Turn(level, 1) : this;
+  }
+
   public Turn best(Turn other) {
     return new Turn(Math.min(level, other.level), Math.min(weight, other.weight));
   }
