@@ -38,7 +38,10 @@ final class Entries {
   /** Format 6 had no index. This is the first row that may not be in it yet, or empty for none. */
   private byte[] unindexed;
 
-  /** By weight from the least on, a key before which no rank lies. It spares a scan the tombstones there. */
+  /**
+   * By weight from the least on, a key before which no rank lies. It spares a scan the tombstones
+   * there.
+   */
   private final byte[][] firstRanks = new byte[Rank.FLOOD + 1 - Rank.PRELOADED][];
 
   Entries(Store store, Name apex, Predicate<Name> isHeld) {
@@ -152,7 +155,8 @@ final class Entries {
 
   private List<Name> oldest(int weight, int limit) {
     List<Page.Row> first =
-        Page.read(store, firstRanks[weight - Rank.PRELOADED], Store.after(ranksOf(weight)), limit).rows();
+        Page.read(store, firstRanks[weight - Rank.PRELOADED], Store.after(ranksOf(weight)), limit)
+            .rows();
     if (!first.isEmpty()) {
       firstRanks[weight - Rank.PRELOADED] = first.getFirst().key();
     }

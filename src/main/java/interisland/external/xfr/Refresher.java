@@ -389,7 +389,8 @@ public final class Refresher {
         copiedAt.getOrDefault(apex, copiedLately.getOrDefault(apex, upstream.copiedAt(apex)));
     return last == null
         || last > now
-        || now - last >= Math.min(cheapAuditPeriod(apex), afterGap ? LEAST_AUDIT_PERIOD_MS : period);
+        || now - last
+            >= Math.min(cheapAuditPeriod(apex), afterGap ? LEAST_AUDIT_PERIOD_MS : period);
   }
 
   private long cheapAuditPeriod(Name apex) {

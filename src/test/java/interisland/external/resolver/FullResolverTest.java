@@ -1,12 +1,12 @@
 package interisland.external.resolver;
 
-import interisland.dtn.stream.Transport;
-import interisland.replication.partial.wire.Turn;
-import interisland.replication.partial.wire.NameRequest;
-import interisland.base.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
+import interisland.replication.partial.wire.NameRequest;
+import interisland.replication.partial.wire.Turn;
 import interisland.ticket.Island;
 import interisland.zone.lookup.Answer.Status;
 import java.util.List;

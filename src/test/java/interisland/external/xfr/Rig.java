@@ -1,12 +1,11 @@
 package interisland.external.xfr;
 
-import interisland.cluster.state.StateContext;
-import java.util.function.BiFunction;
 import interisland.base.health.Alarms;
 import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
+import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

@@ -1,10 +1,5 @@
 package interisland.replication.feed;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import interisland.dtn.stream.MemoryTransport.StreamMessage;
-import interisland.replication.partial.wire.Envelope;
-import java.util.Arrays;
-import java.util.Set;
 import static interisland.zone.lookup.Answer.Status.MISS;
 import static interisland.zone.lookup.Answer.Status.NXDOMAIN;
 import static interisland.zone.lookup.Answer.Status.OK;
@@ -12,19 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
+import interisland.dtn.stream.MemoryTransport.StreamMessage;
 import interisland.dtn.stream.Transport;
 import interisland.replication.feed.model.FeedCommand;
+import interisland.replication.partial.wire.Envelope;
 import interisland.replication.partial.wire.NameRequest;
 import interisland.replication.partial.wire.Turn;
 import interisland.zone.TypeMark;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Lookup;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 

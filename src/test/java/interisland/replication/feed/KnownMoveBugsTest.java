@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.KnownBug;
 import interisland.dns.Serials;
 import interisland.dtn.directory.DirectoryCommand;
-import interisland.replication.feed.model.FeedCommand;
 import interisland.zone.Zone;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Faults of moves that are not mended. See journal/moves-left-open.md. */

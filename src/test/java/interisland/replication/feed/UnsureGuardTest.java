@@ -1,8 +1,5 @@
 package interisland.replication.feed;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import tools.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.base.codec.Cbor;
@@ -18,6 +15,9 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The guard against skips, where an order was given at 0.7 or is heard of out of turn. */
 class UnsureGuardTest extends AbsentSubscriber {

@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.external.resolver.Outside;
@@ -275,8 +274,7 @@ class WantedNamesTest {
     sea.run(3000);
     earth.replica.entry(() -> earth.remove(Name.of("lab.earth.")));
 
-    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) != Status.OK, 60_000))
-        .isFalse();
+    assertThat(sea.scheduler.runUntil(() -> status(WWW, Type.A) != Status.OK, 60_000)).isFalse();
   }
 
   @Test

@@ -105,7 +105,8 @@ final class HubOffer implements Offer, NameResolver {
 
   /** A hub at 0.7 would stop a whole zone for a wildcard's name that waits. */
   private boolean mayWait(Name name) {
-    return subscriber.written.doubtsWildcards || !UnknownCuts.isFromWildcard(zones(), name, _ -> false);
+    return subscriber.written.doubtsWildcards
+        || !UnknownCuts.isFromWildcard(zones(), name, _ -> false);
   }
 
   /** Only the origin's list shows which zone a name is in. */

@@ -86,7 +86,7 @@ public record Reply(
           (flags & TAKES_TAGS) != 0,
           Echo.read(in),
           (flags & RELAYED) == 0 ? Relay.NONE : new Relay(in.varint(), in.varint()),
- (flags & FOLLOWS_LIST) == 0 ? 0 : in.varint());
+          (flags & FOLLOWS_LIST) == 0 ? 0 : in.varint());
     }
 
     void write(ByteWriter out) {
@@ -98,7 +98,7 @@ public record Reply(
                   | (findings.isEmpty() ? 0 : HAS_FINDINGS)
                   | (paired.isEmpty() ? 0 : HAS_PAIRS)
                   | (relay.equals(Relay.NONE) ? 0 : RELAYED)
- | (lastList == 0 ? 0 : FOLLOWS_LIST));
+                  | (lastList == 0 ? 0 : FOLLOWS_LIST));
       if (!findings.isEmpty()) {
         out.varint(findings.size());
         findings.forEach(finding -> finding.write(out));
