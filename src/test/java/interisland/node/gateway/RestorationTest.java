@@ -324,6 +324,7 @@ class RestorationTest {
                   island.transport(),
                   ZoneLists.of(island.feeds()),
                   new Holdings(island.state().store()),
+                  _ -> true,
                   new PartialListener() {
                     @Override
                     public void arrived(Name name, Arrival arrival) {}
