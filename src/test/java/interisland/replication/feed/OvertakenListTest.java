@@ -2,7 +2,6 @@ package interisland.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import interisland.KnownBug;
 import interisland.dns.Name;
 import interisland.dtn.stream.Transport;
 import interisland.external.resolver.Outside;
@@ -45,9 +44,8 @@ class OvertakenListTest {
   }
 
   @Test
-  @KnownBug("split-after-a-set-back")
   void soItDoesAfterTheOriginsClockWasSetBack() {
-    assertThat(missesAfterTheClockWasFastBy(600_000)).as("split-after-a-set-back").isFalse();
+    assertThat(missesAfterTheClockWasFastBy(600_000)).isFalse();
   }
 
   private boolean missesAfterTheClockWasFastBy(long fastMs) {

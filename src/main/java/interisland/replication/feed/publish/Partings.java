@@ -167,10 +167,17 @@ public record Partings(Context context, Registry registry) {
     }
   }
 
-  /** The histories of our own zones have ended. Those of moved and awaited zones go on. */
+  /**
+   * The histories of our own zones have ended. Those of moved and awaited zones go on, and so do
+   * the tails that earlier holders keep.
+   */
   private void restored() {
     Feed own = registry.takeOwn();
     for (Name apex : own.followers.zones()) {
+      Strand strand = own.followers.strand(apex);
+      if (strand != null && own.followers.first(apex) != Cursor.NONE) {
+        registry.tenures.restoredStrands.set(apex, strand.began());
+      }
       if (!registry.tenures.awaited().containsKey(apex)) {
         own.followers.of(apex).forEach(island -> dropFollower(apex, island));
       }
@@ -271,7 +278,10 @@ public record Partings(Context context, Registry registry) {
     noteWithdrawals();
     Feed own = registry.takeOwn();
     Stream.concat(
-            Stream.of(own.tails.all().navigableKeySet(), own.followers.liveZones()),
+            Stream.of(
+                own.tails.all().navigableKeySet(),
+                own.followers.liveZones(),
+                registry.tenures.restoredStrands.all().navigableKeySet()),
             own.told.zones().stream())
         .flatMap(zones -> registry.stirred.among(zones).stream())
         .distinct()
@@ -287,7 +297,14 @@ public record Partings(Context context, Registry registry) {
         apex,
         tail == null ? null : tail.sequence(),
         first == null ? null : first.sequence(),
-        first == null ? null : requireNonNull(own.followers.strand(apex)).began());
+        first == null
+            ? restoredStrand(apex)
+            : Long.valueOf(requireNonNull(own.followers.strand(apex)).began()));
+  }
+
+  private @Nullable Long restoredStrand(Name apex) {
+    Long began = registry.tenures.restoredStrands.get(apex);
+    return began != null && isOurs(apex) && isPublished(apex) ? began : null;
   }
 
   /** The strand of a zone that is listed. It goes on if only the serial has changed in a move. */

@@ -145,6 +145,9 @@ public final class Tenures {
   /** Our outdated zones that an operator has ordered removed. See {@link Moves#release}. */
   public final ZoneRows.Marks released;
 
+  /** Where the strands of our restored zones began, if those had followers in the backup. */
+  public final ZoneRows.Table<Long> restoredStrands;
+
   /** The first digests of the zones that were added under suffixes whose papers are due. */
   final ZoneRows.Table<byte[]> addedAs;
 
@@ -171,6 +174,7 @@ public final class Tenures {
     this.context = context;
     this.registry = registry;
     this.state = state;
+    restoredStrands = rows.table(Kind.RESTORED_STRANDS, Long.class, new TreeMap<>());
     released = rows.marks(Kind.RELEASED, state.released);
     addedAs = rows.table(Kind.ADDED_AS, byte[].class, state.addedAs);
     addedSoas = rows.table(Kind.ADDED_SOAS, byte[].class, state.addedSoas);
@@ -438,7 +442,7 @@ public final class Tenures {
    * suffixes below it that are no longer awaited, as it has brought their names.
    */
   public List<Name> replaced(Name apex) {
-    unopened.forget(apex);
+    forgetPast(apex);
     Papers.Promise promise = awaited.get(apex);
     Zone zone = context.zone(apex);
     reservations.replaced(apex);
@@ -523,7 +527,15 @@ public final class Tenures {
   private void forgetFirstVersion(Name apex) {
     addedAs.remove(apex);
     addedSoas.remove(apex);
+    forgetPast(apex);
+  }
+
+  /**
+   * No version of the zone but the present one may leave, as that may have had things taken out.
+   */
+  public void forgetPast(Name apex) {
     unopened.forget(apex);
+    restoredStrands.remove(apex);
   }
 
   /**

@@ -136,15 +136,20 @@ public sealed interface FeedMessage {
         timeline.write(table, beat.time());
       }
       // The table ends after the last of these parts that is needed.
-      boolean withSeams = !seams.isEmpty() || !caveats.isEmpty();
+      boolean withStrands = reshapes() && resumptions.hasBareStrands();
+      boolean withCaveats = withStrands || !caveats.isEmpty();
+      boolean withSeams = withCaveats || !seams.isEmpty();
       if (withSeams || (reshapes() && !resumptions.equals(Resumptions.NONE))) {
         resumptions.write(table);
       }
       if (withSeams) {
         Seam.write(table, seams);
       }
-      if (!caveats.isEmpty()) {
+      if (withCaveats) {
         caveats.write(table);
+      }
+      if (withStrands) {
+        resumptions.writeBareStrands(table);
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -196,17 +201,20 @@ public sealed interface FeedMessage {
                     id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
               });
       List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
-      return new Bulletin(
-          beat,
-          scope == 1,
-          entries,
-          delisted,
-          table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
-          deeds,
-          Resumptions.read(table),
-          scope == 2,
-          Seam.read(table),
-          CaveatChanges.read(table));
+      var bulletin =
+          new Bulletin(
+              beat,
+              scope == 1,
+              entries,
+              delisted,
+              table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
+              deeds,
+              Resumptions.read(table),
+              scope == 2,
+              Seam.read(table),
+              CaveatChanges.read(table));
+      bulletin.resumptions.readBareStrands(table);
+      return bulletin;
     }
   }
 

@@ -47,7 +47,8 @@ public final class ZoneRows {
     RELEASED,
     ADDED_AS,
     ADDED_SOAS,
-    UNOPENED
+    UNOPENED,
+    RESTORED_STRANDS
   }
 
   private final Store store;
