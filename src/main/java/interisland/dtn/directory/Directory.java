@@ -93,12 +93,12 @@ public final class Directory implements StateModule<DirectoryCommand> {
   }
 
   /**
-   * Signs over a suffix that this island holds and an authority has offered. Only in a command.
+   * Signs over suffixes that this island holds and an authority has offered. Only in a command.
    *
-   * @param papers for the taker alone, at most {@link #MAX_PAPERS_BYTES}
+   * @param papers each deed's, for its taker alone, at most {@link #MAX_PAPERS_BYTES}
    */
-  public void convey(Deed deed, byte[] papers) {
-    federationState().convey(deed, papers);
+  public void convey(Map<Deed, byte[]> papers) {
+    federationState().convey(papers);
   }
 
   /** Whether {@link #takePapers} has anything to give. */

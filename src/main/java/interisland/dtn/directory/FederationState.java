@@ -247,12 +247,15 @@ final class FederationState {
         List.copyOf(PlanChanges.eachLink(contents().federation().contacts(), plan).values()), now);
   }
 
-  /** Signs a deed of a suffix that this party holds, with papers that only the taker can read. */
-  void convey(Deed deed, byte[] papers) {
-    byte[] sealed = DeedInbox.seal(topology().keyring(), deed, papers);
-    issue(
-        List.of(new Statement(self, deed.generation(), new Statement.Conveyed(deed, sealed))),
-        contents());
+  /** Signs deeds of suffixes that this party holds, with papers that only their takers can read. */
+  void convey(Map<Deed, byte[]> papers) {
+    List<Statement> deeds = new ArrayList<>();
+    papers.forEach(
+        (deed, plain) -> {
+          byte[] sealed = DeedInbox.seal(topology().keyring(), deed, plain);
+          deeds.add(new Statement(self, deed.generation(), new Statement.Conveyed(deed, sealed)));
+        });
+    issue(deeds, contents());
   }
 
   /**
@@ -677,23 +680,32 @@ final class FederationState {
     save(next);
   }
 
-  /** A run of routine statements of one version shares its signatures. */
+  /**
+   * A run of routine statements of one version shares its signatures. So does a run of offers, if
+   * they are many.
+   */
   private List<Statement> joined(List<Statement> statements) {
+    boolean manyOffers =
+        statements.stream().filter(this::isOfferToUnbriefed).count() > Statement.Several.MAX_PARTS;
     List<List<Statement>> runs = new ArrayList<>();
-    for (Statement statement : statements) {
-      if (runs.isEmpty() || !mayJoin(runs.getLast(), statement)) {
+    for (Statement next : statements) {
+      List<Statement> run = runs.isEmpty() ? List.of() : runs.getLast();
+      if (run.isEmpty()
+          || run.size() == Statement.Several.MAX_PARTS
+          || run.getFirst().version() != next.version()
+          || !((isRoutine(run.getFirst()) && isRoutine(next))
+              || (manyOffers && isOfferToUnbriefed(run.getFirst()) && isOfferToUnbriefed(next)))) {
         runs.add(new ArrayList<>());
       }
-      runs.getLast().add(statement);
+      runs.getLast().add(next);
     }
     return runs.stream().map(Statement::of).toList();
   }
 
-  private boolean mayJoin(List<Statement> run, Statement next) {
-    return run.size() < Statement.Several.MAX_PARTS
-        && run.getFirst().version() == next.version()
-        && isRoutine(run.getFirst())
-        && isRoutine(next);
+  /** A briefed site is sent its offer only as a statement of its own. */
+  private boolean isOfferToUnbriefed(Statement statement) {
+    return statement.body() instanceof Statement.Offered offered
+        && !briefings.isBriefed(offered.offer().taker());
   }
 
   private Contents amended(Contents before, List<Statement> statements) {

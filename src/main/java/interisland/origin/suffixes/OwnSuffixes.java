@@ -128,6 +128,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
 
   private @Nullable Federation indexedFederation;
   private Deeds deeds = new Deeds(List.of());
+  private List<Name> held = List.of();
 
   /**
    * @param awaitsJoins whether a zone of this island might deny the names of a site that it has
@@ -329,11 +330,8 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
 
   /** The suffixes that this island holds, in order. */
   public List<Name> all() {
-    Stream<Name> held =
-        deeds().all().stream()
-            .filter(deed -> deed.holder().equals(replica.island()))
-            .map(Deed::suffix);
-    return Stream.concat(held, state.closed.on().stream().filter(this::isOurs))
+    var _ = deeds();
+    return Stream.concat(held.stream(), state.closed.on().stream().filter(this::isOurs))
         .distinct()
         .sorted()
         .toList();
@@ -344,6 +342,11 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     if (indexedFederation != federation.get()) {
       indexedFederation = federation.get();
       deeds = indexedFederation.deeds();
+      held =
+          deeds.all().stream()
+              .filter(deed -> deed.holder().equals(replica.island()))
+              .map(Deed::suffix)
+              .toList();
     }
     return deeds;
   }

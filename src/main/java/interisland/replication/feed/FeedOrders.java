@@ -175,6 +175,7 @@ final class FeedOrders {
   }
 
   void refill(Name apex) {
+    registry.get().stirred.stir(apex);
     if (giveUpTails(apex::equals) || takeCopyThatWasPutOff(apex) || marks().askAgain(apex)) {
       var _ = marks().waive(apex);
       return;

@@ -92,7 +92,7 @@ final class Leader {
     if (!registry.get().settings.orphans.isEmpty()) {
       propose(new FeedCommand.Disown(), () -> {});
     }
-    if (new Giving(context, registry.get()).due() != null) {
+    if (new Giving(context, registry.get()).isDue()) {
       propose(new FeedCommand.Convey(papersApart), () -> {});
     }
     List<Deed> bare = new MissingPapers(context, registry.get()).due();

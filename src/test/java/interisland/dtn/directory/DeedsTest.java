@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,7 +86,7 @@ class DeedsTest {
     parties.cutOff.add("p1");
     parties
         .book(1)
-        .convey(new Deed(FARM, first.generation(), first.generation(), "p2", "p1"), PAPERS);
+        .convey(Map.of(new Deed(FARM, first.generation(), first.generation(), "p2", "p1"), PAPERS));
     offer(3);
     parties.cutOff.clear();
     parties.passDays(1);
@@ -118,7 +119,7 @@ class DeedsTest {
     long first = offered().generation();
     offer(3);
     long second = offered().generation();
-    parties.book(1).convey(new Deed(FARM, first, first, "p2", "p1"), PAPERS);
+    parties.book(1).convey(Map.of(new Deed(FARM, first, first, "p2", "p1"), PAPERS));
     parties
         .book(4)
         .accept("p3", List.of(signed(new Deed(FARM, second, second, "p3", "p2"), new byte[0])));
@@ -221,7 +222,7 @@ class DeedsTest {
   private Deed sign(int giver, int taker) {
     long generation = offered().generation();
     Deed deed = new Deed(FARM, generation, generation, "p" + taker, "p" + giver);
-    parties.book(giver).convey(deed, PAPERS);
+    parties.book(giver).convey(Map.of(deed, PAPERS));
     parties.settle();
     return deed;
   }

@@ -13,6 +13,7 @@ import interisland.federation.Title;
 import interisland.federation.trust.CheapCurves;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Each save writes and indexes the whole federation, so an order's cost is its count of saves. */
@@ -60,9 +61,9 @@ class LargeOrdersTest {
   void anOrderSharesSignaturesThoughItChangesTheAuthorityAndOffersSuffixes() {
     authority.publish(order(), parties.now);
 
+    int most = Statement.Several.MAX_PARTS;
     assertThat(authority.log.statements())
-        .filteredOn(signed -> !(signed.read().body() instanceof Statement.Offered))
-        .hasSize(1 + Math.ceilDiv(2 * MANY, Statement.Several.MAX_PARTS));
+        .hasSize(Math.ceilDiv(MANY, most) + 1 + Math.ceilDiv(2 * MANY, most));
   }
 
   @Test
@@ -73,8 +74,9 @@ class LargeOrdersTest {
     for (Title title : giver.federation().titles().subList(0, 50)) {
       Title.Offer offer = title.offers().getLast();
       giver.convey(
-          new Deed(title.suffix(), offer.generation(), offer.generation(), offer.taker(), "p1"),
-          new byte[1]);
+          Map.of(
+              new Deed(title.suffix(), offer.generation(), offer.generation(), offer.taker(), "p1"),
+              new byte[1]));
     }
     FederationState listener = listener();
 

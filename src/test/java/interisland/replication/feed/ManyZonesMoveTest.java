@@ -8,7 +8,10 @@ import interisland.base.codec.Cbor;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.dtn.directory.DirectoryCommand;
 import interisland.federation.Deed;
+import interisland.federation.Federation;
+import interisland.federation.Party;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
@@ -139,6 +142,25 @@ class ManyZonesMoveTest {
 
     assertArrived(ZONES);
     assertEverySerialCame();
+  }
+
+  @Test
+  void theDeedsOfManySuffixesTakeFewLogEntries() {
+    List<Party> parties = earth.directory.federation().parties();
+    List<String> suffixes = ZONES.subList(0, 200);
+    for (String suffix : suffixes) {
+      parties = Archipelago.giving(new Federation(parties, List.of()), suffix, "luna");
+    }
+    long before = earth.replica.state.position();
+
+    earth.order(new DirectoryCommand.Introduce(new Federation(parties, List.of()), false, false));
+
+    assertThat(sea.scheduler.runUntil(() -> earth.suffixes.outdatedZones().size() == 200, 70_000))
+        .isTrue();
+    assertThat(earth.replica.state.position() - before).isLessThan(20);
+    sea.run(70_000);
+    carry(suffixes);
+    assertArrived(suffixes);
   }
 
   private void assertEverySerialCame() {

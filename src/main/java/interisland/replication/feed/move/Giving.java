@@ -29,8 +29,12 @@ import interisland.zone.Verdict;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -40,25 +44,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs over the suffixes that this island holds and an authority has offered to another. */
 public record Giving(Context context, Registry registry) {
-  /**
-   * The next deed to sign, if any. Longer suffixes go first, so that the deed of a shorter one
-   * leaves them out. It changes nothing.
-   */
-  public @Nullable Deed due() {
-    List<Title> offered = registry.topology().offered();
-    for (Title title : offered) {
-      Name suffix = title.suffix();
-      if (isReady(title)
-          && offered.stream()
-              .allMatch(other -> !isBelow(other.suffix(), suffix) || isReady(other))) {
-        return deed(title);
-      }
-    }
-    return null;
+  private static final int MOST_DEEDS = 500;
+
+  /** Each deed takes a few looks at every zone. */
+  private static final int MOST_ZONE_LOOKS = 100_000;
+
+  /** Whether there is a deed to sign. It changes nothing. */
+  public boolean isDue() {
+    return !due(1).isEmpty();
   }
 
-  private static boolean isBelow(Name name, Name suffix) {
-    return name.isWithin(suffix) && !name.equals(suffix);
+  /** Longer suffixes go first, so that the deed of a shorter one leaves them out. */
+  private List<Deed> due(int most) {
+    List<Deed> deeds = new ArrayList<>();
+    Set<Name> above = new HashSet<>();
+    for (Title title : registry.topology().offered()) {
+      if (!above.contains(title.suffix()) && isReady(title)) {
+        deeds.add(deed(title));
+      }
+      if (deeds.size() == most) {
+        break;
+      }
+      for (Name name = title.suffix(); !name.isRoot(); name = name.parent()) {
+        above.add(name.parent());
+      }
+    }
+    return deeds;
   }
 
   /**
@@ -110,21 +121,35 @@ public record Giving(Context context, Registry registry) {
     return new Deed(title.suffix(), offer.generation(), since, offer.taker(), context.island());
   }
 
-  /** Signs the deed that is {@link #due}, and says whether there was one. Only in a command. */
+  /**
+   * Signs deeds that are {@linkplain #isDue due}, and says whether there were any. Many go
+   * together, as each change to the directory takes time by its size. Only in a command.
+   */
   public boolean sign(Hiding hiding, boolean apart) {
-    Deed deed = due();
-    if (deed != null && deed.holder().equals(context.island())) {
-      context.directory().convey(deed, new byte[0]);
-    } else if (deed != null) {
+    int zones = context.editor().snapshot().all().size();
+    Map<Deed, byte[]> enclosed = new LinkedHashMap<>();
+    Map<Deed, byte[]> whole = new LinkedHashMap<>();
+    Predicate<byte[]> isLong = bytes -> apart || bytes.length > Directory.MAX_PAPERS_BYTES;
+    for (Deed deed : due(Math.clamp(MOST_ZONE_LOOKS / (zones + 1), 1, MOST_DEEDS))) {
+      if (deed.holder().equals(context.island())) {
+        enclosed.put(deed, new byte[0]);
+        continue;
+      }
       for (Zone zone : currentZones(goesWith(deed.suffix()))) {
         registry.tenures.handOver(zone.apex(), deed);
         new Partings(context, registry).leaveUnlisted(zone);
       }
       Papers papers = papers(deed.suffix(), hiding);
       tellEarlierHolders(deed, papers);
-      convey(deed, papers, apart);
+      byte[] bytes = papers.toBytes();
+      whole.put(deed, bytes);
+      enclosed.put(deed, isLong.test(bytes) ? papers.toAbridgedBytes(deed.suffix()) : bytes);
     }
-    return deed != null;
+    if (!enclosed.isEmpty()) {
+      context.directory().convey(enclosed);
+    }
+    whole.forEach((deed, bytes) -> keep(deed, bytes, isLong.test(bytes)));
+    return !enclosed.isEmpty();
   }
 
   /**
@@ -153,10 +178,7 @@ public record Giving(Context context, Registry registry) {
     }
   }
 
-  private void convey(Deed deed, Papers papers, boolean apart) {
-    byte[] whole = papers.toBytes();
-    boolean isLong = apart || whole.length > Directory.MAX_PAPERS_BYTES;
-    context.directory().convey(deed, isLong ? papers.toAbridgedBytes(deed.suffix()) : whole);
+  private void keep(Deed deed, byte[] whole, boolean isLong) {
     new MissingPapers(context, registry).keep(deed, whole, isLong);
     if (isLong) {
       new LongPapers(context, registry.tenures)

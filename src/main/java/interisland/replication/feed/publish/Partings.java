@@ -32,11 +32,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -277,16 +280,14 @@ public record Partings(Context context, Registry registry) {
   public void reviewStirred() {
     noteWithdrawals();
     Feed own = registry.takeOwn();
-    Stream.concat(
-            Stream.of(
-                own.tails.all().navigableKeySet(),
-                own.followers.liveZones(),
-                registry.tenures.restoredStrands.all().navigableKeySet()),
-            own.told.zones().stream())
-        .flatMap(zones -> registry.stirred.among(zones).stream())
-        .distinct()
-        .toList()
-        .forEach(this::tell);
+    SortedSet<Name> apexes =
+        new TreeSet<>(registry.stirred.among(own.tails.all().navigableKeySet()));
+    apexes.addAll(registry.stirred.among(own.followers.liveZones()));
+    apexes.addAll(registry.stirred.among(registry.tenures.restoredStrands.all().navigableKeySet()));
+    for (NavigableSet<Name> told : own.told.zones()) {
+      apexes.addAll(registry.stirred.among(told));
+    }
+    apexes.forEach(this::tell);
   }
 
   private void tell(Name apex) {
@@ -364,7 +365,7 @@ public record Partings(Context context, Registry registry) {
         if (hasHeardHolder(apex)) {
           tails.holderHeard(apex);
         } else {
-          registry.stirred.stir(apex); // any heartbeat may end that
+          registry.awaitingHeartbeat.add(apex);
         }
       }
     }

@@ -192,7 +192,7 @@ public record Carrying(Context context, Registry registry, Replicas replicas) {
       return false;
     }
     if (isOvertaken(holder, apex, carried)) {
-      registry.stirred.stir(apex); // any heartbeat may end that
+      registry.awaitingHeartbeat.add(apex);
       return false;
     }
     Listing listing = holder.catalog.get(apex);

@@ -17,6 +17,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.ZoneRows;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -103,6 +104,8 @@ public final class Heartbeats {
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, feed.heartbeat.madeAfter().time());
       branches.review(feed);
+      ZoneRows.Marks awaiting = registry.get().awaitingHeartbeat;
+      List.copyOf(awaiting.all()).forEach(awaiting::remove);
       if (first) {
         stirAll();
         events.tell(new FeedEvent.Listed(feed.origin));

@@ -135,6 +135,10 @@ public final class Registry {
 
   public final Settings settings;
   public final Stirred stirred;
+
+  /** The zones that the next heartbeat of another island {@linkplain Stirred stirs}. */
+  public final ZoneRows.Marks awaitingHeartbeat;
+
   public final Lineages lineages;
   public final Tenures tenures;
   public final Claims claims;
@@ -202,6 +206,7 @@ public final class Registry {
     withWithdrawn.putAll(feeds);
     withRemnants.putAll(feeds);
     tenureRows = new ZoneRows(context.store(), FeedTable.TENURE_ZONES.key(), stirred::stir);
+    awaitingHeartbeat = tenureRows.marks(ZoneRows.Kind.AWAITING_HEARTBEAT, new ArrayList<>());
     tenures = new Tenures(context, this, settings.tenures, tenureRows);
     claims = new Claims(context, this, events);
     moves = new Moves(context, this, events);

@@ -12,15 +12,14 @@ import java.util.stream.Stream;
  * at or below it. The root is stirred by what bears on all zones, and once an hour. The state loop
  * owns it.
  *
- * <p>What is stirred during the looks waits for the next entry, and is stored. So only a change of
- * the replicated state may stir a name, and no reload.
+ * <p>What is stirred during the looks has them repeated. What is left after that is stored, so only
+ * a change of the replicated state may stir a name, and no reload.
  */
 public final class Stirred {
   /** So many zones are always looked at. */
   private static final int FEW = 16;
 
   private static final int MOST_HELD = 20_000;
-  private static final int MOST_STORED = 2000;
 
   private final SortedSet<Name> fresh;
 
@@ -50,15 +49,17 @@ public final class Stirred {
     fresh.clear();
   }
 
-  public void endLooks() {
+  /** Returns whether the looks must be repeated. */
+  public boolean endLooks() {
     earlier = List.of();
-    if (fresh.size() > MOST_STORED) {
-      stirAll();
-    }
+    return !fresh.isEmpty();
   }
 
   /** Those of these zones that need a look, in order. The set may change meanwhile. */
   public List<Name> among(NavigableSet<Name> zones) {
+    if (zones.isEmpty()) {
+      return List.of();
+    }
     if (zones.size() <= FEW || fresh.contains(Name.ROOT) || earlier.contains(Name.ROOT)) {
       return List.copyOf(zones);
     }

@@ -48,7 +48,8 @@ public final class ZoneRows {
     ADDED_AS,
     ADDED_SOAS,
     UNOPENED,
-    RESTORED_STRANDS
+    RESTORED_STRANDS,
+    AWAITING_HEARTBEAT
   }
 
   private final Store store;
