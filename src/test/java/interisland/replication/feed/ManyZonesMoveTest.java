@@ -13,6 +13,7 @@ import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.replication.feed.Archipelago.Island;
+import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.registry.Papers;
 import interisland.replication.feed.registry.Registry;
 import interisland.replication.feed.state.Carried;
@@ -161,6 +162,21 @@ class ManyZonesMoveTest {
     sea.run(70_000);
     carry(suffixes);
     assertArrived(suffixes);
+  }
+
+  @Test
+  void aGiverThatSubscribesKeepsItsSessionAsEachCopyGoes() {
+    earth.order(new FeedCommand.Subscribe(Archipelago.patterns("*.depot.earth.")));
+    offer();
+    carry(ZONES.subList(0, 390));
+    sea.run(70_000);
+
+    for (String apex : ZONES.subList(390, 400)) {
+      long before = sea.bytes("earth", "luna");
+      carry(List.of(apex));
+      assertThat(earth.shows(apex, luna.zone(apex).head())).isTrue();
+      assertThat(sea.bytes("earth", "luna") - before).isLessThan(500);
+    }
   }
 
   private void assertEverySerialCame() {

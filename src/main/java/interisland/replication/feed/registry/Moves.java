@@ -350,8 +350,8 @@ public final class Moves {
       Listing listing = feed == null || feed.own ? null : feed.catalog.get(apex);
       if (feed != null && listing != null) {
         replicas.place(registry.follow(feed.origin), listing);
-        if (feed.wants(apex)) {
-          feed.endSession();
+        if (feed.wants(apex) && listing.shape().whole()) {
+          feed.endSession(); // its opening declined the zone
         }
       }
     }
