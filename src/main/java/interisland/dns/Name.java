@@ -1,6 +1,7 @@
 package interisland.dns;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import interisland.base.codec.Atom;
 import interisland.base.codec.MalformedException;
 import interisland.base.health.Refusal;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.TextParseException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.StreamWriteCapability;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationContext;
@@ -24,7 +24,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /** An absolute domain name in lower-case, uncompressed wire form. It sorts in DNSSEC order. */
 @JsonSerialize(using = Name.Writer.class)
 @JsonDeserialize(keyUsing = Name.KeyReader.class)
-public final class Name implements Comparable<Name> {
+public final class Name implements Comparable<Name>, Atom {
   public static final int MAX_BYTES = 255;
   public static final int MAX_LABEL_BYTES = 63;
   public static final int TAG_BITS = 24;
@@ -79,9 +79,14 @@ public final class Name implements Comparable<Name> {
     }
   }
 
-  /** Reads what {@link Writer} wrote. */
+  @Override
+  public Object stored() {
+    return wire;
+  }
+
+  /** Reads the wire form, or text. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  private static Name read(Object value) {
+  private static Name fromStored(Object value) {
     return value instanceof byte[] bytes ? fromWire(bytes) : of(value.toString());
   }
 
@@ -93,15 +98,11 @@ public final class Name implements Comparable<Name> {
     }
   }
 
-  /** Writes the wire form in CBOR, and text in JSON. */
+  /** In JSON a name is text. */
   static final class Writer extends ValueSerializer<Name> {
     @Override
     public void serialize(Name name, JsonGenerator out, SerializationContext context) {
-      if (out.has(StreamWriteCapability.CAN_WRITE_BINARY_NATIVELY)) {
-        out.writeBinary(name.wire);
-      } else {
-        out.writeString(name.toString());
-      }
+      out.writeString(name.toString());
     }
   }
 

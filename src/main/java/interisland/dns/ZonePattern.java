@@ -2,6 +2,7 @@ package interisland.dns;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import interisland.base.codec.Atom;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
  * A choice of zones: {@code earth.} is that zone, and {@code *.earth.} is every zone below it, at
  * any depth, but not {@code earth.} itself.
  */
-public record ZonePattern(Name name) {
+public record ZonePattern(Name name) implements Atom {
   /** Every zone, the root included. It is written {@code *.}. */
   public static final ZonePattern ALL = of("*.");
 
@@ -63,6 +64,15 @@ public record ZonePattern(Name name) {
 
   public boolean isCovered(List<ZonePattern> by) {
     return by.stream().anyMatch(other -> other.covers(this));
+  }
+
+  static ZonePattern fromStored(Object text) {
+    return of((String) text);
+  }
+
+  @Override
+  public Object stored() {
+    return toString();
   }
 
   @JsonValue

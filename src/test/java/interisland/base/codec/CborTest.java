@@ -8,13 +8,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class CborTest {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Order {
-    record Ask(Name name, byte[] key, List<Rr> records, OptionalLong until) implements Order {
+    record Ask(Name name, byte[] key, List<Rr> records, Long until) implements Order {
       public boolean isEmpty() {
         return records.isEmpty();
       }
@@ -28,11 +27,11 @@ class CborTest {
     Rr record = new Rr(Name.of("a.earth."), 1, 60, new byte[] {1, 2, 3, 4});
     byte[] bytes =
         Cbor.encode(
-            new Order.Ask(Name.of("A.Earth"), new byte[] {7}, List.of(record), OptionalLong.of(5)));
+            new Order.Ask(Name.of("A.Earth"), new byte[] {7}, List.of(record), 5L));
     Order.Ask ask = (Order.Ask) Cbor.decode(bytes, Order.class);
     assertThat(ask.name()).isEqualTo(Name.of("a.earth."));
     assertThat(ask.records()).containsExactly(record);
-    assertThat(ask.until()).hasValue(5);
+    assertThat(ask.until()).isEqualTo(5);
     assertThat(new String(bytes, US_ASCII)).doesNotContain("empty");
     assertThat(Cbor.decode(Cbor.encode(new Order.Stop()), Order.class)).isEqualTo(new Order.Stop());
   }

@@ -2,8 +2,7 @@ package interisland.dtn.link.frame;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
+import interisland.base.codec.Atom;
 import interisland.base.codec.ByteReader;
 import interisland.base.codec.ByteWriter;
 import interisland.base.codec.MalformedException;
@@ -14,7 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A set of non-negative numbers, kept as runs. One thread at a time may use it. */
-public final class Ranges {
+public final class Ranges implements Atom {
   /** The numbers from {@code from} up to, and not including, {@code to}. */
   public record Run(long from, long to) {}
 
@@ -33,7 +32,15 @@ public final class Ranges {
     return value;
   }
 
-  @JsonCreator
+  static Ranges fromStored(Object bytes) {
+    return read((byte[]) bytes);
+  }
+
+  @Override
+  public Object stored() {
+    return toBytes();
+  }
+
   public static Ranges read(byte[] bytes) {
     Ranges ranges = new Ranges();
     ByteReader in = new ByteReader(bytes);
@@ -46,7 +53,6 @@ public final class Ranges {
   }
 
   /** For each run, its distance from the last and its length. */
-  @JsonValue
   public byte[] toBytes() {
     return toBytes(Integer.MAX_VALUE);
   }
