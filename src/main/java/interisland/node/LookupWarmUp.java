@@ -15,6 +15,7 @@ import interisland.zone.file.RecordText;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,8 +53,9 @@ final class LookupWarmUp {
 
   private static void tryToRun() {
     try {
+      CipherWarmUp.run();
       run(new MockLookups(new SplittableRandom(0)));
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
       LOG.warn("could not warm up for lookups, which costs only speed: {}", e.toString());
     }
   }

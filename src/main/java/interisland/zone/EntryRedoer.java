@@ -16,11 +16,12 @@ final class EntryRedoer {
   private static final int LEAST_SHARED_BYTES = 32 << 10;
 
   private final Prefetcher prefetcher = new Prefetcher();
-  private final int[] starts = new int[AHEAD];
-  private final int[] sizes = new int[AHEAD];
+  private final int[] picked = new int[AHEAD];
   private final long[] hashes = new long[AHEAD];
-  private final byte[] name = new byte[Name.MAX_BYTES];
   private final Node node = new Node();
+
+  /** The next of the listed entries that is to be looked at. */
+  private int next;
 
   /**
    * Takes the entries that {@link WrittenEntries#write} put at this place in the bytes. If they are
@@ -29,50 +30,59 @@ final class EntryRedoer {
   void redo(byte[] bytes, ByteReader in, List<TableWriter> parts, Executor helpers) {
     int length = in.count(in.remaining());
     int from = in.skip(length);
-    if (length < LEAST_SHARED_BYTES) {
-      parts.forEach(part -> redo(bytes, from, from + length, part));
-    } else {
-      SharedTasks.run(
-          parts, part -> new EntryRedoer().redo(bytes, from, from + length, part), helpers);
+    Name apex = parts.getFirst().latest().apex();
+    for (ListedEntries listed = new ListedEntries(bytes, from, from + length, apex);
+        listed.advance(); ) {
+      if (length < LEAST_SHARED_BYTES || parts.size() == 1) {
+        parts.forEach(part -> redo(listed, part));
+      } else {
+        SharedTasks.run(parts, part -> new EntryRedoer().redo(listed, part), helpers);
+      }
     }
   }
 
   /** Takes those of the entries, each after its length, whose hashes the writer covers. */
   void redo(byte[] bytes, int from, int end, TableWriter writer) {
-    ByteReader in = new ByteReader(bytes);
-    in.skip(from);
+    for (ListedEntries listed = new ListedEntries(bytes, from, end, writer.latest().apex());
+        listed.advance(); ) {
+      redo(listed, writer);
+    }
+  }
+
+  private void redo(ListedEntries listed, TableWriter writer) {
     boolean overwrites = writer.mayOverwrite();
-    while (in.position() < end) {
-      int count = list(bytes, in, end, writer.latest());
+    for (next = 0; next < listed.count; ) {
+      int count = pick(listed, writer.latest().layout());
       prefetcher.fetchNames(writer.latest(), hashes, count);
-      write(bytes, count, writer, overwrites);
+      write(listed, count, writer, overwrites);
     }
     node.release();
   }
 
-  /** Notes the next few entries, and returns how many. */
-  private int list(byte[] bytes, ByteReader in, int end, NameTable table) {
+  /** Notes the next few entries that the layout covers, and returns how many. */
+  private int pick(ListedEntries listed, ShardMap layout) {
     int count = 0;
-    while (count < AHEAD && in.position() < end) {
-      sizes[count] = in.count(in.remaining());
-      starts[count] = in.skip(sizes[count]);
-      hashes[count] = Name.hash(name, 0, Node.copyName(bytes, starts[count], table.apex(), name));
-      count += table.layout().covers(hashes[count]) ? 1 : 0;
+    for (; count < AHEAD && next < listed.count; next++) {
+      picked[count] = next;
+      hashes[count] = listed.hashes[next];
+      count += layout.covers(hashes[count]) ? 1 : 0;
     }
     return count;
   }
 
-  private void write(byte[] bytes, int count, TableWriter writer, boolean overwrites) {
+  private void write(ListedEntries listed, int count, TableWriter writer, boolean overwrites) {
+    byte[] bytes = listed.bytes;
     for (int i = 0; i < count; i++) {
+      int start = listed.starts[picked[i]];
+      int size = listed.sizes[picked[i]];
       NameTable table = writer.latest();
       // An entry starts with the length of its key, which is all of the name that a search reads.
-      int key = starts[i] + 1;
-      int nameEnd = key + (bytes[starts[i]] & 0xff) + table.apex().length();
-      table.seek(bytes, key, nameEnd, hashes[i], node);
-      if (Patch.isAt(bytes, starts[i])) {
-        Patch.apply(bytes, starts[i], sizes[i], node);
+      int nameEnd = start + 1 + (bytes[start] & 0xff) + table.apex().length();
+      table.seek(bytes, start + 1, nameEnd, hashes[i], node);
+      if (Patch.isAt(bytes, start)) {
+        Patch.apply(bytes, start, size, node);
       } else {
-        System.arraycopy(bytes, starts[i], node.reserve(sizes[i]), 0, sizes[i]);
+        System.arraycopy(bytes, start, node.reserve(size), 0, size);
       }
       node.parse();
       if (!overwrites || !writer.overwrite(hashes[i], node)) {

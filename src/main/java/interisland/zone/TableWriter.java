@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * shard; a full shard is repacked into a new block, and earlier versions keep the old one.
  */
 final class TableWriter {
-  /** Each of the {@link #parts} hashes every name, so more would gain little. */
+  /** One thread hashes the names for all of the {@link #parts}, so more would gain little. */
   private static final int PARTS = 4;
 
   /** That of a table of about 10 MB. */

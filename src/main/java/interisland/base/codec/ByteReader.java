@@ -2,6 +2,7 @@ package interisland.base.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link MalformedException}. */
@@ -57,6 +58,12 @@ public final class ByteReader {
 
   public byte[] sized() {
     return raw(count(remaining()));
+  }
+
+  /** As {@link #sized}, but the bytes stay where they are, between its position and its limit. */
+  public ByteBuffer sizedInPlace() {
+    int length = count(remaining());
+    return ByteBuffer.wrap(bytes, skip(length), length);
   }
 
   public String text() {

@@ -156,8 +156,8 @@ final class ObjectBinding extends Binding {
   private Object complete(@Nullable Object[] parts) {
     for (int i = 0; i < parts.length; i++) {
       if (parts[i] == null) {
- parts[i] = fields[i].absent();
-}
+        parts[i] = fields[i].absent();
+      }
     }
     return construct(parts);
   }

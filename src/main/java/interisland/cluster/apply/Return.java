@@ -2,6 +2,7 @@ package interisland.cluster.apply;
 
 import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Effects;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -95,7 +96,7 @@ public final class Return {
   }
 
   /** Takes an answer from a peer whose log is committed at least this far. */
-  public synchronized void received(long after, byte[] frames, long committed) {
+  public synchronized void received(long after, ByteBuffer frames, long committed) {
     present = Math.max(present, committed);
     if (after != asked) {
       return;

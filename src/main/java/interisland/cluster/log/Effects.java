@@ -106,12 +106,18 @@ public record Effects(
    * another cluster or format.
    */
   public static List<Effects> parse(long cluster, byte[] frames) {
+    return parse(cluster, ByteBuffer.wrap(frames));
+  }
+
+  /** The same for part of an array, which the effects go on using. */
+  public static List<Effects> parse(long cluster, ByteBuffer part) {
+    byte[] frames = part.array();
     List<Effects> all = new ArrayList<>();
-    for (int at = 0; frames.length - at >= HEADER_BYTES; ) {
+    for (int at = part.position(); part.limit() - at >= HEADER_BYTES; ) {
       ByteBuffer header = ByteBuffer.wrap(frames).slice(at, HEADER_BYTES);
       int length = lengthIn(header);
       int valueBytes = valueBytesIn(header);
-      if (length < HEADER_BYTES || valueBytes < 0 || valueBytes > frames.length - at - length) {
+      if (length < HEADER_BYTES || valueBytes < 0 || valueBytes > part.limit() - at - length) {
         break;
       }
       if (header.getInt(Integer.BYTES) == checksum(cluster, frames, at, length)

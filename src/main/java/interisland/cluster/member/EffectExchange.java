@@ -103,7 +103,7 @@ final class EffectExchange {
     if (some.frames().hasRemaining() && applier.isReturning()) {
       provenance.copying();
     }
-    applier.onReturn(way -> way.received(some.after(), some.frames().array(), committedThere));
+    applier.onReturn(way -> way.received(some.after(), some.frames(), committedThere));
   }
 
   boolean wants(PeerMessage.Shortcut shortcut) {

@@ -13,7 +13,6 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.Members;
 import interisland.cluster.log.Operation;
 import interisland.cluster.peer.PeerNetwork;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,7 +74,8 @@ public record PeerEnvelope(
           case PeerMessage.EffectFrames some ->
               out.u8('f')
                   .varint(some.after())
-                  .sized(some.frames().array(), 0, some.frames().limit());
+                  .sized(
+                      some.frames().array(), some.frames().position(), some.frames().remaining());
           case PeerMessage.Shortcut shortcut -> out.u8('S').varint(shortcut.checkpoint());
           case PeerMessage.WantFloor want -> out.u8('w').u64(want.nonce());
           case PeerMessage.GivenFloor(long nonce, long read, Floor floor) ->
@@ -143,7 +143,7 @@ public record PeerEnvelope(
       case 'G' -> new PeerMessage.Introduction(folders(in), hello(in));
       case 'r' -> new PeerMessage.Remembered(Incarnation.read(in));
       case 'e' -> new PeerMessage.WantEffects(in.varint(), in.u8() != 0);
-      case 'f' -> new PeerMessage.EffectFrames(in.varint(), ByteBuffer.wrap(in.sized()));
+      case 'f' -> new PeerMessage.EffectFrames(in.varint(), in.sizedInPlace());
       case 'S' -> new PeerMessage.Shortcut(in.varint());
       case 'w' -> new PeerMessage.WantFloor(in.u64());
       case 'v' -> new PeerMessage.GivenFloor(in.u64(), in.varint(), Floor.read(in));

@@ -82,7 +82,7 @@ public sealed interface PeerMessage {
    */
   record WantEffects(long after, boolean mayFetch) implements PeerMessage {}
 
-  /** The frames lie at the start of their array, which the sender may reuse once they are sent. */
+  /** The frames lie in a part of their array, which the sender may reuse once they are sent. */
   record EffectFrames(long after, ByteBuffer frames) implements PeerMessage {}
 
   /** Fetching the leader's checkpoint would be quicker than redoing the effects up to it. */

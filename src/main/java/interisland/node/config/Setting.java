@@ -87,7 +87,9 @@ public record Setting(String key, String subject, String digest) {
         federation.contacts().stream()
             .distinct()
             .sorted(
-                Comparator.comparingLong(Contact::startMs)
+                Comparator.comparing(Contact::from)
+                    .thenComparing(Contact::to)
+                    .thenComparingLong(Contact::startMs)
                     .thenComparingLong(Contact::endMs)
                     .thenComparing(Contact::toString))
             .collect(

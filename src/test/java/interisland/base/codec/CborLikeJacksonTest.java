@@ -37,7 +37,8 @@ class CborLikeJacksonTest {
   private static final int VALUES = Integer.getInteger("values", 12);
 
   /** These have class literals for other ends. */
-  private static final Set<String> NOT_STORED = Set.of("Copy", "DamageProofLoop", "KeyedRequest", "Salvaged", "Session");
+  private static final Set<String> NOT_STORED =
+      Set.of("Copy", "DamageProofLoop", "KeyedRequest", "Salvaged", "Session");
 
   static final class WireForm extends ValueSerializer<Name> {
     @Override

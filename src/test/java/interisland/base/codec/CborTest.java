@@ -26,8 +26,7 @@ class CborTest {
   void sealedRecordsComeBackAsTheirOwnKind() {
     Rr record = new Rr(Name.of("a.earth."), 1, 60, new byte[] {1, 2, 3, 4});
     byte[] bytes =
-        Cbor.encode(
-            new Order.Ask(Name.of("A.Earth"), new byte[] {7}, List.of(record), 5L));
+        Cbor.encode(new Order.Ask(Name.of("A.Earth"), new byte[] {7}, List.of(record), 5L));
     Order.Ask ask = (Order.Ask) Cbor.decode(bytes, Order.class);
     assertThat(ask.name()).isEqualTo(Name.of("a.earth."));
     assertThat(ask.records()).containsExactly(record);

@@ -53,7 +53,8 @@ final class RandomValues {
       case "int", "Integer" -> (int) number();
       case "double", "Double" -> pick(0.0, 0.5, 1.0, random.nextDouble());
       case "boolean", "Boolean" -> random.nextBoolean();
-      case "String" -> pick("", "mars", "earth", "192.0.2.1:53", "ünï\uD83D\uDE80", "x".repeat(5000));
+      case "String" ->
+          pick("", "mars", "earth", "192.0.2.1:53", "ünï\uD83D\uDE80", "x".repeat(5000));
       case "byte[]" -> bytes(pick(0, 4, 16, 32, 32, 64, 300));
       case "Name" -> Name.of(pick(".", "earth.", "a\\.b\\200.mars."));
       case "ZonePattern" -> ZonePattern.of(pick("*.", "earth.", "*.mars."));
@@ -65,8 +66,7 @@ final class RandomValues {
   private Object container(Class<?> raw, Type[] parts) throws ReflectiveOperationException {
     int size = pick(0, 1, 1, 2);
     if (Map.class.isAssignableFrom(raw)) {
-      Map<Object, Object> map =
-          raw.isInterface() ? new TreeMap<>() : new ConcurrentSkipListMap<>();
+      Map<Object, Object> map = raw.isInterface() ? new TreeMap<>() : new ConcurrentSkipListMap<>();
       for (int i = 0; i < size; i++) {
         map.put(of(parts[0]), of(parts[1]));
       }

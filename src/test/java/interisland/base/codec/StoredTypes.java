@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Finds the product's types that may be stored: commands, class literals, and all that they hold. */
+/**
+ * Finds the product's types that may be stored: commands, class literals, and all that they hold.
+ */
 final class StoredTypes {
   private final Set<Class<?>> found = new TreeSet<>(Comparator.comparing(Class::getName));
 

@@ -123,7 +123,7 @@ class PeerEnvelopeTest {
     assertThat(PeerEnvelope.decode(sent).message())
         .isInstanceOfSatisfying(
             PeerMessage.EffectFrames.class,
-            got -> assertThat(got.frames().array()).containsExactly(1, 2));
+            got -> assertThat(got.frames()).isEqualTo(ByteBuffer.wrap(new byte[] {1, 2})));
   }
 
   @Property(seed = "1", tries = 5000)
