@@ -54,6 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
+import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** No serial passes a ceiling that a copy of the state knows, so no restore goes back. */
 class CeilingsTest {
@@ -195,7 +196,7 @@ class CeilingsTest {
     world.run(1000);
     for (Machine machine : earth.machines()) {
       Store store = machine.gateway().island().state().store();
-      Map<?, ?> row = Cbor.decode(requireNonNull(store.get(key)), TreeMap.class);
+      Map<?, ?> row = CBORMapper.shared().readValue(requireNonNull(store.get(key)), TreeMap.class);
       assertThat(row.remove("foundedAt")).isNotNull();
       store.put(key, Cbor.encode(row));
     }

@@ -21,7 +21,10 @@ abstract class Binding {
         }
       };
 
-  /** For the elements of a collection that is encoded by itself, whose type is not declared. */
+  /**
+   * For the elements of a collection or a map that is encoded by itself, whose type is not
+   * declared.
+   */
   private static final Binding UNDECLARED =
       new Binding() {
         @Override
@@ -81,6 +84,8 @@ abstract class Binding {
       return new SequenceBinding(type, of(type.componentType()));
     } else if (Collection.class.isAssignableFrom(type)) {
       return new SequenceBinding(Collection.class, UNDECLARED);
+    } else if (Map.class.isAssignableFrom(type)) {
+      return new MapBinding(Map.class, String.class, UNDECLARED);
     } else if (type == Object.class) {
       return UNDECLARED;
     }

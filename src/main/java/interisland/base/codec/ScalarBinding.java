@@ -3,6 +3,8 @@ package interisland.base.codec;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Method;
+import java.net.URI;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -38,6 +40,10 @@ final class ScalarBinding extends Binding {
       return new ScalarBinding(ScalarBinding::writeString, ScalarBinding::text);
     } else if (type == byte[].class) {
       return new ScalarBinding(ScalarBinding::writeString, ScalarBinding::bytes);
+    } else if (type == Path.class) {
+      return new ScalarBinding(
+          (it, out) -> out.writeString(((Path) it).toUri().toString()),
+          in -> Path.of(URI.create(text(in))));
     } else if (type.isEnum()) {
       return ofEnum(type);
     } else if (Atom.class.isAssignableFrom(type)) {

@@ -110,6 +110,7 @@ public record Effects(
   }
 
   /** The same for part of an array, which the effects go on using. */
+  @SuppressWarnings("ByteBufferBackingArray") // it wraps the whole array
   public static List<Effects> parse(long cluster, ByteBuffer part) {
     byte[] frames = part.array();
     List<Effects> all = new ArrayList<>();

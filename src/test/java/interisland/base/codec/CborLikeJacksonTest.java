@@ -38,7 +38,7 @@ class CborLikeJacksonTest {
 
   /** These have class literals for other ends. */
   private static final Set<String> NOT_STORED =
-      Set.of("Copy", "DamageProofLoop", "KeyedRequest", "Salvaged", "Session");
+      Set.of("Ledger$Copy", "DamageProofLoop", "KeyedRequest", "tcp.Session");
 
   static final class WireForm extends ValueSerializer<Name> {
     @Override
@@ -73,7 +73,9 @@ class CborLikeJacksonTest {
     for (Class<?> type : StoredTypes.all()) {
       RandomValues values = new RandomValues(new Random(type.getName().hashCode()));
       try {
-        for (int i = 0; i < VALUES && !NOT_STORED.contains(type.getSimpleName()); i++) {
+        for (int i = 0;
+            i < VALUES && NOT_STORED.stream().noneMatch(type.getName()::endsWith);
+            i++) {
           compare(values.of(type), type);
         }
       } catch (ReflectiveOperationException | RuntimeException | AssertionError e) {
@@ -86,7 +88,15 @@ class CborLikeJacksonTest {
   @Test
   void soAreValuesOfNoDeclaredType() {
     for (Object value :
-        List.of(7L, 7, true, "", List.of("a", 1L), new String[] {"a"}, Name.of("earth."))) {
+        List.of(
+            7L,
+            7,
+            Map.of("a", List.of(1)),
+            true,
+            "",
+            List.of("a", 1L),
+            new String[] {"a"},
+            Name.of("earth."))) {
       assertThat(Cbor.encode(value)).isEqualTo(JACKSON.writeValueAsBytes(value));
     }
   }

@@ -9,6 +9,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -56,6 +57,7 @@ final class RandomValues {
       case "String" ->
           pick("", "mars", "earth", "192.0.2.1:53", "ünï\uD83D\uDE80", "x".repeat(5000));
       case "byte[]" -> bytes(pick(0, 4, 16, 32, 32, 64, 300));
+      case "Path" -> Path.of(pick("/srv/data", "/srv/a b%"));
       case "Name" -> Name.of(pick(".", "earth.", "a\\.b\\200.mars."));
       case "ZonePattern" -> ZonePattern.of(pick("*.", "earth.", "*.mars."));
       case "Ranges" -> Ranges.read(pick(new byte[0], new byte[] {1, 2, 3, 4}));
