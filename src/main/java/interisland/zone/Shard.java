@@ -1,16 +1,18 @@
 package interisland.zone;
 
 import static interisland.zone.OffHeap.ALL;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static interisland.zone.RawMemory.putU32;
+import static interisland.zone.RawMemory.putU64;
+import static interisland.zone.RawMemory.putU8;
+import static interisland.zone.RawMemory.u32;
+import static interisland.zone.RawMemory.u64;
+import static interisland.zone.RawMemory.u8;
 
 import interisland.base.codec.ByteWriter;
 import interisland.dns.Name;
 import interisland.dns.Wire;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
@@ -44,9 +46,6 @@ final class Shard {
 
   /** See {@link #listLines}: the place to append, and three cache lines for each of two entries. */
   static final int MAX_LINES = 7;
-
-  private static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   /** A slot starts with the last bits of the name's tag, so a search by tag reads few entries. */
   private static final int TAG_BITS_IN_SLOT = 6;
@@ -111,7 +110,7 @@ final class Shard {
     packedEnd = Objects.checkIndex(length, capacity);
     end = length;
     this.address = address;
-    MemorySegment.copy(block, 0, ALL, JAVA_BYTE, address, Math.min(length, block.length));
+    RawMemory.copyIn(block, address, Math.min(length, block.length));
   }
 
   /** Copies the newest entry of each slot, deleted or not, and leaves every slot where it was. */
@@ -144,12 +143,12 @@ final class Shard {
     for (int slot = 0; slot < slots; slot++) {
       int word = word(slot);
       int offset = visible(word & offsetMask, version);
-      ALL.set(INT, slotAddress(slot) - address + block, offset == 0 ? 0 : (word & ~blockMask) | at);
+      putU32(slotAddress(slot) - address + block, offset == 0 ? 0 : (word & ~blockMask) | at);
       if (offset == 0) {
         continue;
       }
       if (offset != runEnd) {
-        MemorySegment.copy(ALL, address + runEnd - runBytes, ALL, block + at - runBytes, runBytes);
+        RawMemory.copy(address + runEnd - runBytes, block + at - runBytes, runBytes);
         runBytes = 0;
       }
       int bytes = storedBytes(offset);
@@ -157,7 +156,7 @@ final class Shard {
       runBytes += bytes;
       at += bytes;
     }
-    MemorySegment.copy(ALL, address + runEnd - runBytes, ALL, block + at - runBytes, runBytes);
+    RawMemory.copy(address + runEnd - runBytes, block + at - runBytes, runBytes);
     return at;
   }
 
@@ -165,7 +164,7 @@ final class Shard {
   private void fetchAppended() {
     int sum = 0;
     for (int offset = packedEnd, last = end; offset < last; offset += CACHE_LINE_BYTES) {
-      sum += ALL.get(JAVA_BYTE, address + offset);
+      sum += u8(address + offset);
     }
     fetched = sum;
   }
@@ -182,13 +181,13 @@ final class Shard {
     int used = 0;
     int deleted = 0;
     for (int slot = 0; slot < slots; slot++) {
-      int offset = ALL.get(INT, slotAddress(slot) - address + block) & offsetMask;
+      int offset = u32(slotAddress(slot) - address + block) & offsetMask;
       used += offset == 0 ? 0 : 1;
       deleted += offset == 0 ? 0 : deleted(block + offset);
     }
     // A shard that is busy keeps its room, as a node that loads it has changes to catch up with.
     int[] header = {depth, prefix, used, slots, capacity};
-    MemorySegment.copy(header, 0, ALL, INT, block, header.length);
+    MemorySegment.copy(header, 0, ALL, RawMemory.INT, block, header.length);
     return deleted > used / ENTRIES_A_DELETED_ONE || capacity - length > length + MAX_IDLE_BYTES
         ? 0
         : length;
@@ -418,7 +417,7 @@ final class Shard {
     int stored = storedBytes(offset);
     int size = stored - (stored <= LONG_SIZE ? 1 : 1 + Integer.BYTES);
     int at = out.varint(size).extend(size);
-    MemorySegment.copy(ALL, JAVA_BYTE, address + offset + stored - size, out.array(), at, size);
+    RawMemory.copyOut(address + offset + stored - size, out.array(), at, size);
   }
 
   /** Orders the shards of a table, whatever their depths. */
@@ -448,15 +447,15 @@ final class Shard {
     int slot = fresh ? ~found : found;
     int offset = end + VERSION_BACK;
     long at = address + offset;
-    ALL.set(JAVA_LONG_UNALIGNED, at - VERSION_BACK, version);
+    putU64(at - VERSION_BACK, version);
     int replaced = word(slot) & offsetMask;
-    ALL.set(INT, at - REPLACED_BACK, replaced);
-    ALL.set(JAVA_BYTE, at++, (byte) Math.min(size, LONG_SIZE));
+    putU32(at - REPLACED_BACK, replaced);
+    putU8(at++, Math.min(size, LONG_SIZE));
     if (size >= LONG_SIZE) {
-      ALL.set(INT, at, size);
+      putU32(at, size);
       at += Integer.BYTES;
     }
-    MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at, size);
+    RawMemory.copyIn(entry.bytes(), at, size);
     end = (int) (at - address) + size;
     usedSlots += fresh ? 1 : 0;
     deadBytes += VERSION_BACK + (fresh ? 0 : storedBytes(replaced));
@@ -467,22 +466,22 @@ final class Shard {
     }
     long hash = secret ? SecretHash.of(entry.bytes(), 1, entry.keyLength()) : nameHash;
     VarHandle.releaseFence();
-    ALL.set(INT, slotAddress(slot), fingerprint(hash, offsetMask) | offset);
+    putU32(slotAddress(slot), fingerprint(hash, offsetMask) | offset);
     return true;
   }
 
   /** Replaces the bytes of a slot's entry, unless the new one is larger. No reader may have it. */
   boolean overwrite(int slot, Node entry) {
     long at = address + (word(slot) & offsetMask);
-    int room = ALL.get(JAVA_BYTE, at) & 0xff;
+    int room = u8(at);
     int size = entry.recordsTo();
     if (size > room || room == LONG_SIZE) {
       return false;
     }
     deadBytes += room - size;
     deletedEntries += (entry.has(Node.DELETED) ? 1 : 0) - deleted(at);
-    ALL.set(JAVA_BYTE, at, (byte) size);
-    MemorySegment.copy(entry.bytes(), 0, ALL, JAVA_BYTE, at + 1, size);
+    putU8(at, size);
+    RawMemory.copyIn(entry.bytes(), at + 1, size);
     return true;
   }
 
@@ -501,7 +500,7 @@ final class Shard {
         usedSlots -= kept == 0 ? 1 : 0;
         deadBytes += storedBytes(newest) - (kept == 0 ? 0 : storedBytes(kept));
         deletedEntries += (kept == 0 ? 0 : deleted(address + kept)) - deleted(address + newest);
-        ALL.set(INT, slotAddress(slot), kept == 0 ? 0 : (word & ~offsetMask) | kept);
+        putU32(slotAddress(slot), kept == 0 ? 0 : (word & ~offsetMask) | kept);
       }
     }
     lastVersion = Math.min(lastVersion, version);
@@ -549,15 +548,15 @@ final class Shard {
 
   /** The length of an entry with its size. */
   private int storedBytes(int offset) {
-    int size = ALL.get(JAVA_BYTE, address + offset) & 0xff;
-    return size < LONG_SIZE ? 1 + size : 1 + Integer.BYTES + ALL.get(INT, address + offset + 1);
+    int size = u8(address + offset);
+    return size < LONG_SIZE ? 1 + size : 1 + Integer.BYTES + u32(address + offset + 1);
   }
 
   /** 1 if the entry is of a deleted name, and 0 if not. */
   private static int deleted(long entry) {
     long at = entry;
-    at += (ALL.get(JAVA_BYTE, at) & 0xff) < LONG_SIZE ? 1 : 1 + Integer.BYTES;
-    int flags = ALL.get(JAVA_BYTE, at + 1 + (ALL.get(JAVA_BYTE, at) & 0xff));
+    at += u8(at) < LONG_SIZE ? 1 : 1 + Integer.BYTES;
+    int flags = u8(at + 1 + u8(at));
     return (flags & Node.DELETED) == 0 ? 0 : 1;
   }
 
@@ -570,7 +569,7 @@ final class Shard {
   }
 
   private int word(int slot) {
-    int word = ALL.get(INT, slotAddress(slot));
+    int word = u32(slotAddress(slot));
     VarHandle.acquireFence();
     return word;
   }
@@ -582,9 +581,8 @@ final class Shard {
   /** The offset of the entry that a version sees in place of this one, or 0. */
   private int visible(int newest, long version) {
     int offset = newest;
-    while (offset >= packedEnd
-        && ALL.get(JAVA_LONG_UNALIGNED, address + offset - VERSION_BACK) > version) {
-      offset = ALL.get(INT, address + offset - REPLACED_BACK);
+    while (offset >= packedEnd && u64(address + offset - VERSION_BACK) > version) {
+      offset = u32(address + offset - REPLACED_BACK);
     }
     return offset;
   }
@@ -595,9 +593,9 @@ final class Shard {
       return false;
     }
     long at = address + offset;
-    int size = ALL.get(JAVA_BYTE, at++) & 0xff;
+    int size = u8(at++);
     if (size == LONG_SIZE) {
-      size = ALL.get(INT, at);
+      size = u32(at);
       at += Integer.BYTES;
       if (size >= LargeEntry.MIN_BYTES && into.replyBytes > 0) {
         large(at, size).excerpt(into.askedType, into.replyBytes, into);
@@ -606,7 +604,7 @@ final class Shard {
     }
     into.entryBytes = size;
     int copied = into.outline ? Math.min(size, Node.OUTLINE_BYTES) : size;
-    MemorySegment.copy(ALL, JAVA_BYTE, at, into.reserve(copied), 0, copied);
+    RawMemory.copyOut(at, into.reserve(copied), 0, copied);
     into.parse();
     return true;
   }

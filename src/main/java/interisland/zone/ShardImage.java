@@ -1,6 +1,7 @@
 package interisland.zone;
 
 import static interisland.zone.OffHeap.ALL;
+import static interisland.zone.RawMemory.u8;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import interisland.dns.Wire;
@@ -154,7 +155,7 @@ final class ShardImage {
   }
 
   private static long secretHash(long entry) {
-    byte[] key = ALL.asSlice(entry + 1, ALL.get(JAVA_BYTE, entry) & 0xff).toArray(JAVA_BYTE);
+    byte[] key = ALL.asSlice(entry + 1, u8(entry)).toArray(JAVA_BYTE);
     return SecretHash.of(key, 0, key.length);
   }
 
@@ -163,7 +164,7 @@ final class ShardImage {
     for (int i = 0; i < count; i++) {
       int size = Shard.sizeBytes(lengths[i]);
       int stored = size + lengths[i];
-      MemorySegment.copy(ALL, starts[i] - size, ALL, at, stored);
+      RawMemory.copy(starts[i] - size, at, stored);
       at += stored;
     }
   }
