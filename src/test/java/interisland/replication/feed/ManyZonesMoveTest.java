@@ -262,7 +262,7 @@ class ManyZonesMoveTest {
     }
 
     <V> SortedMap<Name, V> take(Kind kind, Class<V> type) {
-      byte[] table = new ByteWriter().raw(prefix).u8(kind.ordinal()).toBytes();
+      byte[] table = new ByteWriter().raw(prefix).u8(kind.code()).toBytes();
       SortedMap<Name, V> facts = new TreeMap<>();
       Page.walk(
           store,

@@ -49,7 +49,13 @@ public final class ZoneRows {
     ADDED_SOAS,
     UNOPENED,
     RESTORED_STRANDS,
-    AWAITING_HEARTBEAT
+    AWAITING_HEARTBEAT;
+
+    private static final List<Kind> BY_CODE = List.of(values());
+
+    public int code() {
+      return BY_CODE.indexOf(this);
+    }
   }
 
   private final Store store;
@@ -71,7 +77,7 @@ public final class ZoneRows {
         row ->
             unread
                 .computeIfAbsent(
-                    Kind.values()[row.key()[this.prefix.length]], _ -> new ArrayList<>())
+                    Kind.BY_CODE.get(row.key()[this.prefix.length]), _ -> new ArrayList<>())
                 .add(row));
   }
 
@@ -164,7 +170,7 @@ public final class ZoneRows {
 
     private void flush() {
       for (Name apex : unsaved) {
-        byte[] key = new ByteWriter().raw(prefix).u8(kind.ordinal()).raw(apex.wire()).toBytes();
+        byte[] key = new ByteWriter().raw(prefix).u8(kind.code()).raw(apex.wire()).toBytes();
         V value = byApex.get(apex);
         if (value == null) {
           store.delete(key);
