@@ -7,14 +7,17 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drops the oldest answers when there are too many, or a gateway's disk is short of room. Nothing
+ * Drops the oldest answers when they crowd a gateway's disk, or that is short of room. Nothing
  * tells whether an answer has been read, so age alone drops none. Only a gateway knows its own
  * disk, so each may propose the command, which then drops the same answers on all. The state loop
  * owns it.
  */
 final class AnswerExpiry {
-  /** They take about 2 GB. */
-  static final long MAX_ANSWERS = 10_000_000;
+  /** So many may stay on any disk that is not short. They take about 2 GB. */
+  private static final long FEW_ANSWERS = 10_000_000;
+
+  /** More may stay while they take under a quarter as much as is free. */
+  private static final long FREE_BYTES_AN_ANSWER = 4 * 200;
 
   /** Well above the point at which a gateway refuses updates. */
   static final long WANTED_FREE_BYTES = 1L << 30;
@@ -26,7 +29,8 @@ final class AnswerExpiry {
   private final StateContext replica;
   private LongSupplier freeBytes = () -> Long.MAX_VALUE;
   private boolean inFlight;
-  long maxAnswers = MAX_ANSWERS;
+  long fewAnswers = FEW_ANSWERS;
+  long freeBytesAnAnswer = FREE_BYTES_AN_ANSWER;
 
   AnswerExpiry(Tickets tickets) {
     this.tickets = tickets;
@@ -71,7 +75,7 @@ final class AnswerExpiry {
             : replica.log().role() != ReplicatedLog.Role.FOLLOWER)) {
       return null;
     }
-    long keep = isShortOfRoom() ? 0 : leads ? maxAnswers : Long.MAX_VALUE;
+    long keep = isShortOfRoom() ? 0 : Math.max(fewAnswers, freeBytes.getAsLong() / freeBytesAnAnswer);
     long now = replica.clock().elapsed();
     TicketStore store = tickets.ticketStore();
     if (store.keptAnswers() <= keep || !store.keepsAnswerBefore(now - Tickets.KEEP_ANSWERED_MS)) {

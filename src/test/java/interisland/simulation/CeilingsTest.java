@@ -1,5 +1,6 @@
 package interisland.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,8 +112,8 @@ class CeilingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneWhoseClockIsSlowUntilTheResume(boolean slowAtStart) {
+  @CsvSource({"false, 3600000", "true, 3600000", "false, 120000", "true, 120000"})
+  void soDoesOneWhoseClockIsSlowUntilTheResume(boolean slowAtStart, long slowMs) {
     Name outside = Name.of("outside.earth.");
     Name added = Name.of("added.earth.");
     order(
@@ -126,8 +127,8 @@ class CeilingsTest {
     Map<Name, Integer> shown =
         Stream.of(EARTH, outside, added, Overrides.APEX).collect(toMap(apex -> apex, this::serial));
 
-    earth.machines().forEach(machine -> machine.clockErrorMs = slowAtStart ? -World.HOUR : 0);
-    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), World.HOUR);
+    earth.machines().forEach(machine -> machine.clockErrorMs = slowAtStart ? -slowMs : 0);
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), slowMs);
     world.run(10_000);
     earth.machines().forEach(machine -> machine.clockErrorMs = 0);
     world.run(2000);

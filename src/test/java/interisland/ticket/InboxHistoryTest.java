@@ -254,7 +254,9 @@ class InboxHistoryTest {
 
   @Test
   void pastTheLimitTheOldestGoButNoneOfTheLastThirtyDays() {
-    mars.tickets.expiry.maxAnswers = 3;
+    mars.disk.setFreeBytes(AnswerExpiry.WANTED_FREE_BYTES);
+    mars.tickets.expiry.fewAnswers = 3;
+    mars.tickets.expiry.freeBytesAnAnswer = AnswerExpiry.WANTED_FREE_BYTES;
     List<String> old = answer(5);
     passDays(29);
     assertThat(new Reader().readOn()).isEqualTo(old);
@@ -266,6 +268,42 @@ class InboxHistoryTest {
     List<String> young = answer(4);
     passDays(1);
     assertThat(new Reader().readOn()).isEqualTo(young);
+  }
+
+  @Test
+  void butAllStayOnALargeDisk() {
+    mars.tickets.expiry.fewAnswers = 3;
+    List<String> old = answer(5);
+    passDays(31);
+
+    assertThat(reader.readOn()).isEqualTo(old);
+  }
+
+  @Test
+  void aReaderWithNoEpochIsSentBackLongAfterARestore() {
+    answer(2);
+    Runnable restore = backUp();
+    answer(2);
+    restore.run();
+    answer(3);
+    assertThat(new Reader().readOn()).hasSize(5);
+    passDays(400);
+
+    assertThatThrownBy(() -> mars.replica.await(mars.counter.inbox(host(1), 4, 0)))
+        .hasMessageContaining("after=2");
+  }
+
+  @Test
+  void aSnapshotOfMemoryHidesNoAnswerFromAReaderThatReadMinutesAfterIt(@TempDir Path copy) {
+    answer(1);
+    Runnable resume = mars.replica.copyMemory(copy);
+    world.scheduler.runFor(InboxEpochs.LONGEST_MS);
+    answer(2);
+    assertThat(reader.readOn()).hasSize(3);
+    resume.run();
+    List<String> later = answer(4);
+
+    assertThat(reader.readOn()).containsAll(later);
   }
 
   @Test

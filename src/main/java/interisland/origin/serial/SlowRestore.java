@@ -1,5 +1,6 @@
 package interisland.origin.serial;
 
+import interisland.base.time.AgreedTime;
 import static interisland.origin.serial.OwnSerials.serialOf;
 
 import interisland.base.health.Refusal;
@@ -27,12 +28,6 @@ import java.util.function.ToIntFunction;
  * @param gapMs how far that is ahead of the time that the island has counted
  */
 record SlowRestore(StateContext state, OwnSerials serials, long now, long gapMs) {
-  /**
-   * The time between a restore and the gateways' start looks the same. This much is let pass, so
-   * that a prompt start shows the serials that the restore printed.
-   */
-  private static final Duration LEAST_GAP = Duration.ofMinutes(5);
-
   /** The last argument gives each resolver's zone the serial that a function chooses. */
   static void pass(
       IslandState state,
@@ -46,7 +41,8 @@ record SlowRestore(StateContext state, OwnSerials serials, long now, long gapMs)
     // Elapsed time moves in steps, so the command's own time would overstate the gap.
     long gapMs = state.timekeeper().offset() + lead - island.shift;
     long now = state.elapsed() + island.shift + gapMs;
-    if (gapMs >= LEAST_GAP.toMillis()) {
+    // The time between a restore and the gateways' start looks the same, and counts too.
+    if (gapMs > AgreedTime.TOLERANCE_MS) {
       SlowRestore slow = new SlowRestore(state, serials, now, gapMs);
       slow.raiseAll(outsideZones);
       island.unknown = slow.withRaisedFloor(island.unknown);
