@@ -75,7 +75,8 @@ final class AnswerExpiry {
             : replica.log().role() != ReplicatedLog.Role.FOLLOWER)) {
       return null;
     }
-    long keep = isShortOfRoom() ? 0 : Math.max(fewAnswers, freeBytes.getAsLong() / freeBytesAnAnswer);
+    long keep =
+        isShortOfRoom() ? 0 : Math.max(fewAnswers, freeBytes.getAsLong() / freeBytesAnAnswer);
     long now = replica.clock().elapsed();
     TicketStore store = tickets.ticketStore();
     if (store.keptAnswers() <= keep || !store.keepsAnswerBefore(now - Tickets.KEEP_ANSWERED_MS)) {

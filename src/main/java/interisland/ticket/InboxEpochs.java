@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
  * Tells which of the island's answers a reader's history shares, by the epoch that it sends back.
  * An epoch is a stretch of the log of answers. It ends at a new leader or a step of a clock, since
  * every rollback of the island's disks shows as one of those. A snapshot of memory may show as
- * neither, so it also ends with age. The next answer begins another, whose
- * name no other history has. All inboxes share the epochs, so an answer writes nothing for them.
+ * neither, so it also ends with age. The next answer begins another, whose name no other history
+ * has. All inboxes share the epochs, so an answer writes nothing for them.
  *
  * <p>A name begins with that of the last <em>landmark</em>, which a backup sets. So a restored
  * island knows how much it shares with an epoch that began after its backup. The state loop owns

@@ -295,8 +295,8 @@ public final class TicketReader {
   }
 
   /**
-   * Whether a reader with no epoch may still call with a seq from a lost history. Every page costs a
-   * write meanwhile, so that ends when the first answer with such a seq is dropped for room.
+   * Whether a reader with no epoch may still call with a seq from a lost history. Every page costs
+   * a write meanwhile, so that ends when the first answer with such a seq is dropped for room.
    */
   private boolean reusesNumbers(byte[] inbox) {
     TicketStore ticketStore = ticketStore();
@@ -306,7 +306,8 @@ public final class TicketReader {
       return false;
     }
     long since = replica.clock().elapsed() - Tickets.KEEP_ANSWERED_MS;
-    return numbers.hasFoundRollbackSince(since) || ticketStore.answerAt(inbox, first.getAsLong()) != null;
+    return numbers.hasFoundRollbackSince(since)
+        || ticketStore.answerAt(inbox, first.getAsLong()) != null;
   }
 
   /** Ends once an answered ticket has something to show, after this long, or if it cannot wait. */

@@ -1,9 +1,9 @@
 package interisland.origin.serial;
 
-import interisland.base.time.AgreedTime;
 import static interisland.origin.serial.OwnSerials.serialOf;
 
 import interisland.base.health.Refusal;
+import interisland.base.time.AgreedTime;
 import interisland.cluster.state.IslandState;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
