@@ -15,7 +15,6 @@ KINDS = {
     "slow-link-keeps-its-alarm": (42000454, "link-lossy"),
     "unused-date-is-too-late": (40002800, "too late"),
     "fetched-checkpoint-has-no-copies": (40003109, "without its second copies"),
-    "split-after-a-set-back": (7400014, "has lost"),
 }
 
 

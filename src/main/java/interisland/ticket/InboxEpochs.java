@@ -10,9 +10,8 @@ import java.util.function.LongSupplier;
 /**
  * Tells which of the island's answers a reader's history shares, by the epoch that it sends back.
  * An epoch is a stretch of the log of answers. It ends at a new leader or a step of a clock, since
- * every rollback of the island's disks shows as one of those. A snapshot of memory may show as
- * neither, so it also ends with age. The next answer begins another, whose name no other history
- * has. All inboxes share the epochs, so an answer writes nothing for them.
+ * every rollback of the island's disks shows as one of those. The next answer begins another, whose
+ * name no other history has. All inboxes share the epochs, so an answer writes nothing for them.
  *
  * <p>A name begins with that of the last <em>landmark</em>, which a backup sets. So a restored
  * island knows how much it shares with an epoch that began after its backup. The state loop owns
@@ -24,9 +23,6 @@ final class InboxEpochs {
   /** Names lie above the epochs of {@link InboxNumbers}, and fit the 53 bits of a JSON number. */
   private static final long NAMED = 1L << 52;
 
-  /** Shorter epochs would use up the names, and make a lost one likelier to pass for another. */
-  static final long LONGEST_MS = 600_000;
-
   private static final int OWN_BITS = 26;
   private static final long OWN_MASK = (1L << OWN_BITS) - 1;
 
@@ -37,7 +33,6 @@ final class InboxEpochs {
   private long name;
 
   private boolean ended;
-  private long beganAt;
   private long landmark = NAMED;
 
   /** The supplier gives the length of the log of answers. */
@@ -50,7 +45,6 @@ final class InboxEpochs {
       name = in.varint();
       ended = in.u8() != 0;
       landmark = in.varint();
-      beganAt = in.remaining() == 0 ? 0 : in.varint();
     }
   }
 
@@ -84,9 +78,6 @@ final class InboxEpochs {
 
   /** Follows each answer. */
   void answered() {
-    if (name != 0 && Math.abs(replica.time() - beganAt) >= LONGEST_MS) {
-      end();
-    }
     if (ended) {
       begin();
     }
@@ -112,7 +103,6 @@ final class InboxEpochs {
   private void begin() {
     name = unused(landmark, 0);
     ended = false;
-    beganAt = replica.time();
     save();
   }
 
@@ -141,7 +131,7 @@ final class InboxEpochs {
 
   private void save() {
     ByteWriter row = new ByteWriter().varint(name).u8(ended ? 1 : 0).varint(landmark);
-    replica.store().put(PRESENT, row.varint(beganAt).toBytes());
+    replica.store().put(PRESENT, row.toBytes());
   }
 
   private static byte[] key(long epoch) {

@@ -294,19 +294,6 @@ class InboxHistoryTest {
   }
 
   @Test
-  void aSnapshotOfMemoryHidesNoAnswerFromAReaderThatReadMinutesAfterIt(@TempDir Path copy) {
-    answer(1);
-    Runnable resume = mars.replica.copyMemory(copy);
-    world.scheduler.runFor(InboxEpochs.LONGEST_MS);
-    answer(2);
-    assertThat(reader.readOn()).hasSize(3);
-    resume.run();
-    List<String> later = answer(4);
-
-    assertThat(reader.readOn()).containsAll(later);
-  }
-
-  @Test
   void aFollowerThatIsShortOfRoomHasThemDropped() {
     answer(2);
     passDays(31);

@@ -384,6 +384,10 @@ class ChangedSourceTest {
   @Test
   @KnownBug("primary-back-between-checks")
   void soIsOneThatPassesOurSerialAfterTheSameLastStep() {
+    passOurSerialAfterTheSameLastStep();
+  }
+
+  private void passOurSerialAfterTheSameLastStep() {
     step(5, 4, 5, LATER, 5);
     retell(6, 4, 5, LATER, 5, 6, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, 6, 6));
@@ -396,8 +400,9 @@ class ChangedSourceTest {
   @Test
   void inASmallZoneThatOneIsFoundOutAtOnce() {
     rig = new Rig(Refresher::new);
-    follow();
-    soIsOneThatPassesOurSerialAfterTheSameLastStep();
+    rig.serve("earth.", 4, OLD);
+    rig.follow("earth.", false);
+    passOurSerialAfterTheSameLastStep();
   }
 
   @Test
