@@ -58,6 +58,12 @@ public record Verdict(Kind kind, List<Rr> records, List<Rr> glue) {
    */
   public static final int VALIDATED = 206;
 
+  /**
+   * In place of a {@link #CONFIRMED_AT} record's type: until that time, the verdict is not given to
+   * the hosts of its resolver's island. Other islands ignore it.
+   */
+  public static final int DISPUTED = 207;
+
   public static final int EVERY_TYPE = 0;
 
   /** What a table takes for a name beside its entry. */

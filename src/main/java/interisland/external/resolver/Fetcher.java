@@ -96,6 +96,7 @@ final class Fetcher {
   private final Map<Name, Replies> partlyAnswered = new HashMap<>();
 
   private final Failover failover;
+  private final SignatureQueries signatures;
   private final RefreshPace pace;
 
   /** The name that last had a sound reply for every type. */
@@ -126,6 +127,7 @@ final class Fetcher {
     way = outside.way(zone.apex);
     trouble = outside.trouble(zone.apex);
     failover = new Failover(client.clock());
+    signatures = new SignatureQueries(client, replica.loop());
     pace = new RefreshPace(notes, way.minTtlS(), bound());
     queues = new LookQueues(replica, way, notes, this::look, this::queueAfter);
     lacking =
@@ -310,6 +312,7 @@ final class Fetcher {
     return new Inquiry(
         client,
         failover,
+        signatures,
         window,
         way,
         replica.zones().snapshot(),
@@ -355,14 +358,14 @@ final class Fetcher {
                 return look.fail(DnsClient.explain(failure));
               }
               if (look.held != null && isEcho(name, now, look.held, finding)) {
-                return look.outdate(look.held);
+                return look.outdate(Renewal.unchanged(name, look.held));
               }
               return switch (OverrideFilter.judge(replica, name, finding, look.held)) {
                 case ECHO -> look.keepOld();
                 case CONTRADICTION ->
                     look.outdate(
                         OverrideFilter.undisputed(
-                            replica, name, finding.verdict(), requireNonNull(look.held)));
+                            replica, name, finding, requireNonNull(look.held), retry().delayMs()));
                 case REAL ->
                     look.take(finding, failures)
                         .thenApply(
@@ -616,9 +619,9 @@ final class Fetcher {
     }
 
     /** Keeps a held name that the resolver contradicts or only echoes, and has it marked stale. */
-    CompletableFuture<Agenda.Next> outdate(Verdict kept) {
+    CompletableFuture<Agenda.Next> outdate(Renewal kept) {
       endTrouble();
-      return store(Renewal.unchanged(name, kept).outdated(beganAt, bound()), retry());
+      return store(kept.outdated(beganAt, bound()), retry());
     }
 
     private void endTrouble() {

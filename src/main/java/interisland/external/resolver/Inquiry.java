@@ -53,6 +53,7 @@ import org.xbill.DNS.Type;
 record Inquiry(
     DnsClient client,
     Failover failover,
+    SignatureQueries signatures,
     QueryWindow window,
     WayOut way,
     Zones zones,
@@ -286,7 +287,7 @@ record Inquiry(
   private CompletableFuture<Part> askForSignatures(Server server, int type, Part first) {
     Message query = query(type);
     query.addRecord(new OPTRecord(Query.MAX_UDP_BYTES, 0, 0, ExtendedFlags.DO), Section.ADDITIONAL);
-    return client
+    return signatures
         .ask(server, query)
         .thenApply(reply -> read(reply, type))
         .thenApply(signed -> signed.validUntil == ValidationMark.NEVER ? first : signed)

@@ -46,14 +46,19 @@ final class OverrideFilter {
   private OverrideFilter() {}
 
   /**
-   * A set that repeats an override is never stored anew. If it is held already it gives nothing
-   * away, and is confirmed when the resolver shows that it asks the name's real servers.
+   * A set that repeats an override is believed only if the resolver shows that it asks the name's
+   * real servers. It must also be held already, and so give nothing away, or have outlasted the TTL
+   * of an override that has ended.
    */
   static Judgement judge(
       StateContext replica, Name name, Inquiry.Finding finding, @Nullable Verdict held) {
     List<List<Rr>> repeated =
         repeatedSets(replica, name, finding.verdict(), replica.clock().elapsed());
-    if (repeated.isEmpty()) {
+    if (repeated.isEmpty()
+        || (finding.witnessed()
+            && !finding.stale()
+            && !Overrides.has(replica.zones().snapshot(), name)
+            && expiry(replica, repeated) < replica.clock().elapsed())) {
       return Judgement.REAL;
     }
     if (held == null) {
@@ -73,25 +78,43 @@ final class OverrideFilter {
    */
   static boolean wouldLeak(
       StateContext replica, Name name, Verdict verdict, @Nullable Verdict held) {
+    boolean served = Overrides.has(replica.zones().snapshot(), name);
     return repeatedSets(replica, name, verdict, replica.elapsed()).stream()
+        .filter(set -> served || expiry(replica, List.of(set)) >= replica.elapsed())
         .anyMatch(set -> held == null || !holds(held, set));
   }
 
   /**
    * What may still be served of a name after a contradiction. Once the override has ended, hosts
-   * here would get the old records again, so the types in dispute are withdrawn.
+   * here would get the old records again. While the reply may come from a cache, the name is
+   * withdrawn from those hosts alone. After that, every island loses the types in dispute.
+   *
+   * @param pauseMs the longest time between two looks
    */
-  static Verdict undisputed(StateContext replica, Name name, Verdict found, Verdict held) {
+  static Renewal undisputed(
+      StateContext replica, Name name, Inquiry.Finding finding, Verdict held, long pauseMs) {
     if (Overrides.has(replica.zones().snapshot(), name)) {
-      return held;
+      return Renewal.unchanged(name, held);
     }
-    return Renewal.without(
-        name,
-        held,
-        repeatedSets(replica, name, found, replica.clock().elapsed()).stream()
+    long elapsed = replica.clock().elapsed();
+    List<List<Rr>> disputed =
+        repeatedSets(replica, name, finding.verdict(), elapsed).stream()
             .filter(set -> !holds(held, set))
-            .map(set -> set.getFirst().type())
-            .toList());
+            .toList();
+    long cachedMs = expiry(replica, disputed) - elapsed;
+    if (!finding.witnessed() && (cachedMs >= 0 || finding.stale())) {
+      return Renewal.unchanged(name, held).disputed(replica.clock().now() + cachedMs, 2 * pauseMs);
+    }
+    List<Integer> types = disputed.stream().map(set -> set.getFirst().type()).toList();
+    return Renewal.unchanged(name, Renewal.without(name, held, types));
+  }
+
+  private static long expiry(StateContext replica, List<List<Rr>> sets) {
+    return sets.stream()
+        .flatMap(List::stream)
+        .mapToLong(record -> FormerOverrides.expiry(replica.store(), record))
+        .max()
+        .orElse(0);
   }
 
   private static boolean holds(Verdict held, List<Rr> set) {

@@ -161,6 +161,16 @@ record Renewal(Name name, Verdict plain, Set<Integer> unconfirmed, Map<Integer, 
   }
 
   /**
+   * Has the name fail on its resolver's island until some time past this one. A note that will do
+   * stays, since each new one crosses the links.
+   */
+  Renewal disputed(long until, long marginMs) {
+    Map<Integer, Long> all = new TreeMap<>(times);
+    all.merge(Verdict.DISPUTED, until + marginMs, (old, next) -> old >= until ? old : next);
+    return new Renewal(name, plain, unconfirmed, all);
+  }
+
+  /**
    * Corrects the times that a fast clock may have given, the {@linkplain #outdated outdated} too.
    */
   Renewal setBack(SetBack step, long boundMs) {

@@ -6,6 +6,7 @@ import interisland.base.codec.Sha256;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Page;
 import interisland.base.store.Store;
+import interisland.base.time.AgreedTime;
 import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
@@ -50,6 +51,11 @@ public final class FormerOverrides {
   /** Whether a cache may have this record from an earlier override, at this elapsed time. */
   public static boolean includes(Store store, Rr record, long elapsed) {
     return until(store, key(record)) >= elapsed;
+  }
+
+  /** The elapsed time after which a cache that keeps to TTLs has this record no more. */
+  public static long expiry(Store store, Rr record) {
+    return Math.max(0, until(store, key(record))) - GRACE_MS + AgreedTime.TOLERANCE_MS;
   }
 
   /**

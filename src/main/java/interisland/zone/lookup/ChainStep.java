@@ -49,6 +49,9 @@ final class ChainStep {
   /** For a partial replica: see {@link Verdict#wildcardEncloser}. */
   int wildcardEncloser;
 
+  /** See {@link Verdict#DISPUTED}. */
+  private boolean disputed;
+
   /** Starts on the name that has been written to {@link #name}. */
   void start(int nameLength, long nameHash) {
     length = nameLength;
@@ -105,7 +108,7 @@ final class ChainStep {
             && !Verdict.lists(
                 node.bytes(), from + Records.HEADER_BYTES, Records.next(node.bytes(), from), type);
     selected = NOTHING;
-    return silent;
+    return silent || disputed;
   }
 
   /**
@@ -117,6 +120,7 @@ final class ChainStep {
     select(Verdict.CONFIRMED_AT);
     long validUntil = ValidationMark.NEVER;
     boolean hasOwnMark = false;
+    disputed = false;
     wildcardEncloser = 0;
     for (int at = from; isSelected(at); at = Records.next(bytes, at)) {
       int covered = Verdict.confirmedType(bytes, at + Records.HEADER_BYTES);
@@ -128,6 +132,10 @@ final class ChainStep {
         }
       } else if (covered == Verdict.FROM_WILDCARD) {
         wildcardEncloser = (int) Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
+      } else if (covered == Verdict.DISPUTED) {
+        disputed =
+            zones.confirmedAt(of.info().origin()) == Zones.ALWAYS
+                && now < Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
       } else if (covered == type || covered == Verdict.EVERY_TYPE) {
         long time = Verdict.confirmedTime(bytes, at + Records.HEADER_BYTES);
         long aheadMs = zones.confirmedAt(ZoneInfo.aheadSource(of.info().origin()));

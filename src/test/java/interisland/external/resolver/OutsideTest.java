@@ -663,10 +663,11 @@ class OutsideTest extends WayOutRig {
 
     endOverride("time.earth.");
     world.scheduler.runFor(100_000);
-    assertThat(status("time.earth.", Type.A)).isEqualTo(Status.UNKNOWN_TYPE);
+    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 30 IN A 10.0.0.9");
     publish("time.earth. 5 IN A 10.0.0.9");
     world.scheduler.runFor(200_000);
-    assertThat(mars.records("time.earth.")).containsExactly("time.earth. 60 IN A 10.0.0.9");
+    assertThat(List.of(earth.records("time.earth."), mars.records("time.earth.")))
+        .containsOnly(List.of("time.earth. 60 IN A 10.0.0.9"));
   }
 
   @ParameterizedTest
@@ -1344,6 +1345,11 @@ class OutsideTest extends WayOutRig {
     publish("www.earth. 5 IN " + after, other);
     endOverride("www.earth.");
     world.scheduler.runFor(75_000);
+    // Until the override's TTL has passed, the reply may be a cache's.
+    for (int seconds = 75; seconds < 405; seconds += 5) {
+      assertThat(earth.lookUp("www.earth.").status()).isEqualTo(Status.UNKNOWN_TYPE);
+      world.scheduler.runFor(5000);
+    }
     assertThat(List.of(earth, mars))
         .allMatch(island -> island.lookUp("www.earth.").status() == Status.UNKNOWN_TYPE);
     assertThat(mars.lookUp("other.earth.").stale()).isFalse();
@@ -1355,6 +1361,30 @@ class OutsideTest extends WayOutRig {
     world.skippedMs += DAY_MS;
     world.scheduler.runFor(200_000);
     assertThat(mars.records("www.earth.")).first().isEqualTo("www.earth. 60 IN " + after);
+  }
+
+  @Test
+  void ifItsRealServersAreHeardItIsBelievedOnceTheOverridesTtlHasPassed() {
+    Rr soa = RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
+    dialer.script =
+        request -> {
+          Message reply = resolve(request);
+          if (reply.getSection(Section.ANSWER).isEmpty()) {
+            reply.addRecord(soa.toDnsjava(), Section.AUTHORITY);
+          }
+          return List.of(reply);
+        };
+    fetch(mars, "www.earth.");
+    override("www.earth. 300 IN A 10.7.7.7");
+    publish("www.earth. 5 IN A 10.7.7.7");
+    endOverride("www.earth.");
+    world.scheduler.runFor(75_000);
+    assertThat(List.of(earth, mars))
+        .allMatch(island -> island.lookUp("www.earth.").status() == Status.UNKNOWN_TYPE);
+
+    world.scheduler.runFor(400_000);
+    assertThat(List.of(earth.records("www.earth."), mars.records("www.earth.")))
+        .containsOnly(List.of("www.earth. 60 IN A 10.7.7.7"));
   }
 
   @Test

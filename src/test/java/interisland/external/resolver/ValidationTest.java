@@ -79,6 +79,22 @@ class ValidationTest extends WayOutRig {
   }
 
   @Test
+  void onceAQueryForSignaturesIsLostNamesWaitForNoneUntilOneIsAnswered() {
+    expiry = _ -> began + BOUND_MS / 2;
+    dialer.hangs = ValidationTest::wantsProof;
+    String ticket = mars.ask(WWW);
+    world.scheduler.runFor(7000);
+    dialer.timeOut(1);
+    fetch(mars, "other.earth.");
+    assertThat(mars.isAnswered(ticket)).isTrue();
+    assertThat(validated(WWW)).hasSize(4);
+
+    dialer.hangs = _ -> false;
+    world.scheduler.runFor(BOUND_MS / 2);
+    assertThat(validated(WWW)).isEmpty();
+  }
+
+  @Test
   void aFilteredTypeStaysFilteredAndTakesAdFromNoOther() {
     filtersAaaa = true;
     publish("www.earth. 5 IN A 10.0.0.1", "www.earth. 5 IN AAAA 2001:db8::1");
@@ -161,8 +177,7 @@ class ValidationTest extends WayOutRig {
   Message resolve(Message request) {
     org.xbill.DNS.Name name = request.getQuestion().getName();
     int type = request.getQuestion().getType();
-    boolean wantsProof =
-        request.getOPT() != null && (request.getOPT().getFlags() & ExtendedFlags.DO) != 0;
+    boolean wantsProof = wantsProof(request);
     // Like BIND's filters, this one spares a client that could notice it.
     if (filtersAaaa && type == Type.AAAA && !wantsProof) {
       return ScriptedDialer.reply(request, Rcode.NOERROR, List.of());
@@ -179,6 +194,10 @@ class ValidationTest extends WayOutRig {
       }
     }
     return reply;
+  }
+
+  private static boolean wantsProof(Message request) {
+    return request.getOPT() != null && (request.getOPT().getFlags() & ExtendedFlags.DO) != 0;
   }
 
   private static RRSIGRecord signature(org.xbill.DNS.Name owner, int type, long end) {
