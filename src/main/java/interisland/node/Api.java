@@ -29,6 +29,7 @@ import interisland.serve.http.UpdateRoutes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -50,7 +51,8 @@ final class Api {
       ServerSocketChannel socket,
       Optional<SSLContext> tls,
       HealthWatch health,
-      Runnable checkClock)
+      Runnable checkClock,
+      Path scratch)
       throws IOException, InterruptedException {
     for (int waits = 0;
         waits < (gateway.fence().mayPass() ? RETURN_WAITS : WAITS) && !gateway.fence().mayAnswer();
@@ -62,7 +64,8 @@ final class Api {
         socket,
         tls,
         config.access(),
-        groups(gateway, config.access(), health, config.hidden(), config.peer(), checkClock));
+        groups(
+            gateway, config.access(), health, config.hidden(), config.peer(), checkClock, scratch));
   }
 
   static List<RouteGroup> groups(
@@ -71,11 +74,12 @@ final class Api {
       HealthWatch health,
       List<ZonePattern> hidden,
       InetSocketAddress peer,
-      Runnable checkClock) {
+      Runnable checkClock,
+      Path scratch) {
     Stamps stamps = new Stamps(gateway.island().state(), gateway.island().updates().lastChanges());
     return List.of(
         stamps,
-        new UpdateRoutes(gateway.updater(), gateway.pauses(), stamps),
+        new UpdateRoutes(gateway.updater(), gateway.pauses(), stamps, scratch),
         new RecordedOrders(
             gateway.island(),
             gateway.fence(),

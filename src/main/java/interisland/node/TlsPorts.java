@@ -2,6 +2,7 @@ package interisland.node;
 
 import interisland.base.health.Refusal;
 import interisland.cluster.fence.FencePort;
+import interisland.cluster.folder.DataFolder;
 import interisland.node.admin.HealthWatch;
 import interisland.node.config.GatewayConfig;
 import interisland.node.gateway.Gateway;
@@ -12,6 +13,7 @@ import interisland.serve.http.TrialHandshake;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,8 @@ public final class TlsPorts implements AutoCloseable {
       FencePort fencePort,
       Sockets sockets,
       HealthWatch health,
-      Runnable checkClock)
+      Runnable checkClock,
+      Path data)
       throws IOException, InterruptedException {
     Optional<SSLContext> tls = read(config);
     hasCertificate = tls.isPresent();
@@ -48,7 +51,9 @@ public final class TlsPorts implements AutoCloseable {
             ? null
             : new DnsTlsServer(
                 dnsSocket, config.workers(), gateway.answerer(), fencePort, tls.orElseThrow());
-    http = Api.serve(gateway, config, sockets.http(), tls, health, checkClock);
+    http =
+        Api.serve(
+            gateway, config, sockets.http(), tls, health, checkClock, DataFolder.scratchIn(data));
   }
 
   /** Reads the certificate and key that a config names and tries them, or throws a refusal. */

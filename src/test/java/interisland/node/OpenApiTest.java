@@ -9,6 +9,7 @@ import interisland.serve.http.Router;
 import interisland.simulation.Blueprint;
 import interisland.simulation.World;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,8 @@ class OpenApiTest {
                 new HealthWatch(gateway),
                 List.of(),
                 new InetSocketAddress(7053),
-                () -> {}));
+                () -> {},
+                Path.of("unused")));
 
     List<String> served =
         router.routes().stream()

@@ -62,7 +62,7 @@ public final class DataFolder {
     log = disk.root().resolve("log");
     nextLog = disk.root().resolve("next-log");
     checkpoints = disk.root().resolve(CHECKPOINTS);
-    scratch = disk.root().resolve("scratch");
+    scratch = scratchIn(disk.root());
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
     twins = new Twins(disk, scratch);
@@ -208,6 +208,11 @@ public final class DataFolder {
     } catch (IOException _) {
       return 0;
     }
+  }
+
+  /** Where a data folder has the files that last until the next start at most. */
+  public static Path scratchIn(Path root) {
+    return root.resolve("scratch");
   }
 
   /** Removes what an earlier process left unfinished. */

@@ -44,6 +44,7 @@ public final class LastChanges {
   /** A large update has up to this many of its zones noted. */
   private static final int FEW_ZONES = 16;
 
+  /** More names than this are not looked up one by one before they are proposed. */
   private static final int FEW_NAMES = 1000;
 
   /** The last change of something, its sender, and the last change by any other. */
@@ -75,6 +76,7 @@ public final class LastChanges {
   /** What the present log entry has changed, and will write once. */
   private final Map<Subject, Last> unwritten = new HashMap<>();
 
+  private final RecentNames recent = new RecentNames();
   private volatile Head head = Head.NONE;
   private boolean headUnwritten;
 
@@ -170,23 +172,33 @@ public final class LastChanges {
   }
 
   /**
-   * Whether another has changed what a stamped call changes, at any time since its stamp. An order
-   * has no names, and is judged by its zones. So is an update of too many to look up.
+   * Whether another may have changed what a call changes, at any time since its lease's position.
+   * An order has no names, and is judged by its zones. The answer may differ between gateways.
    */
   public boolean mayUndo(Lease lease, Collection<Name> zones, Collection<Name> names) {
     Lease strict = lease.withoutGrace();
     return isOvertaken(strict, zones)
-        && (names.isEmpty() || names.size() > FEW_NAMES || hasChanged(strict, zones, names));
+        && (names.isEmpty()
+            || (names.size() <= FEW_NAMES
+                ? hasChanged(strict, zones, names)
+                : recent.mayInclude(names, lease.position())
+                    || hasChanged(strict, zones, names, List.of())));
   }
 
   private boolean hasChanged(Lease lease, Collection<Name> zones, Collection<Name> names) {
+    return hasChanged(lease, zones, names, names);
+  }
+
+  /** Small updates count only for the names that are looked up. */
+  private boolean hasChanged(
+      Lease lease, Collection<Name> zones, Collection<Name> names, Collection<Name> lookedUp) {
     Head now = current();
     if (!now.latest.isPast(lease) || names.isEmpty()) {
       return false;
     }
     List<Subject> subjects = new ArrayList<>();
     zones.forEach(zone -> subjects.add(new Subject(ALL_NAMES, zone)));
-    names.forEach(name -> subjects.add(new Subject(NAME, name)));
+    lookedUp.forEach(name -> subjects.add(new Subject(NAME, name)));
     return now.forgotten.isPast(lease)
         || hasChanged(now.generation, lease, subjects, names)
         || (now.older.isPast(lease) && hasChanged(now.generation - 1, lease, subjects, names));
@@ -230,7 +242,10 @@ public final class LastChanges {
   /** Notes a small update. */
   void updated(Lease lease, Collection<Name> zones, Collection<Name> names, boolean signed) {
     zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
-    names.forEach(name -> put(new Subject(NAME, name), lease, signed));
+    for (Name name : names) {
+      put(new Subject(NAME, name), lease, signed);
+      recent.add(replica.position(), name);
+    }
   }
 
   /**
@@ -284,6 +299,7 @@ public final class LastChanges {
         in == null
             ? Head.NONE
             : new Head(in.u64(), in.u64(), in.u64(), Mark.read(in), Mark.read(in), Mark.read(in));
+    recent.restartAt(current().latest.position());
   }
 
   /** Positions begin again with each epoch. */
@@ -307,6 +323,7 @@ public final class LastChanges {
     if (now.epoch != replica.epoch() || now.latest.elapsed() > elapsed + 2 * tolerance) {
       finishEntry();
       replica.store().deletePrefix(Keyspace.UPDATE.key(ROWS).toBytes());
+      recent.restartAt(0);
       now = new Head(replica.epoch(), 1, elapsed, Mark.NONE, Mark.NONE, Mark.NONE);
     } else if (elapsed - now.began > GENERATION_TOLERANCES * tolerance) {
       finishEntry();

@@ -16,6 +16,11 @@ public record Lease(
   /** Nothing overtakes it. */
   public static final Lease NONE = new Lease(0, 0, 0, Long.MAX_VALUE, 0, 0, false);
 
+  /** For a sender without a stamp, who was last known to wait at this log position. */
+  public static Lease endedAt(Sender sender, long position) {
+    return new Lease(sender.id(), sender.host(), 0, position, 0, 0, false).withoutGrace();
+  }
+
   static Lease read(ByteReader in) {
     return new Lease(in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u8() != 0);
   }

@@ -58,9 +58,6 @@ public final class Updater {
   /** For how long a client is taken to wait for a signed update. */
   private static final long SIGNED_PATIENCE_MS = 2000;
 
-  /** By how much a time of signing may be rounded down. */
-  private static final long ROUNDING_MS = 1000;
-
   /**
    * How an RFC 2136 request came.
    *
@@ -223,10 +220,7 @@ public final class Updater {
       Message message, Arrival arrival, BooleanSupplier inTime, Runnable right) {
     long connection = arrival.connection();
     long host = Sender.hostOf(arrival.client());
-    long rounding = Math.min(arrival.ageMs(), ROUNDING_MS);
-    var heard =
-        Sender.Heard.ago(
-            0, replica.clock(), arrival.ageMs() - rounding, SIGNED_PATIENCE_MS - rounding);
+    var heard = Sender.Heard.ago(0, replica.clock(), arrival.ageMs(), SIGNED_PATIENCE_MS);
     Supplier<Lease> permit = permit(right, new Sender(host, host, () -> heard));
     int rcode = DynamicUpdate.checkZoneSection(message);
     if (rcode != Rcode.NOERROR) {

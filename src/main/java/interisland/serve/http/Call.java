@@ -229,10 +229,6 @@ public final class Call implements AutoCloseable {
     };
   }
 
-  Stalls stalls() {
-    return body.stalls;
-  }
-
   /**
    * The body, of any length, for a caller with a {@link #grant}. Silence ends it, and so does the
    * grant's loss. Its reader must {@link #hold} what it keeps.
@@ -241,9 +237,8 @@ public final class Call implements AutoCloseable {
     return body.stream();
   }
 
-  /** See {@link RequestBody#readAhead}. */
-  void readAhead(int bytes) {
-    body.readAhead(bytes);
+  RequestBody requestBody() {
+    return body;
   }
 
   /** Whether the call's connection was made before this node had begun to serve. */
@@ -336,7 +331,7 @@ public final class Call implements AutoCloseable {
     return await(future, LOOK);
   }
 
-  private static boolean endsWithin(CompletableFuture<Boolean> ended, Duration time) {
+  static boolean endsWithin(CompletableFuture<Boolean> ended, Duration time) {
     try {
       return ended.get(time.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException _) {
@@ -404,6 +399,7 @@ public final class Call implements AutoCloseable {
   @Override
   public void close() {
     share.close();
+    body.ahead.close();
   }
 
   Traffic traffic() {

@@ -6,16 +6,14 @@ import interisland.base.codec.Json;
 import interisland.base.health.Refusal;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
-import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -39,14 +37,19 @@ final class RequestBody {
 
   private static final int CHUNK_BYTES = 16 << 10;
 
+  /** Time enough for a closed socket to send all that it holds, which is less on a thin link. */
+  private static final long AHEAD_NANOS = 5_000_000_000L;
+
   final Stalls stalls;
   private final Request request;
   private final Caller caller;
   private final Budget.Share share;
-  private final Queue<ByteArrayInputStream> ahead = new ArrayDeque<>();
+  final Spool ahead = new Spool();
   private @Nullable InputStream body;
   private final List<Runnable> atEnd = new ArrayList<>();
   private boolean brokenOff;
+  private boolean ended;
+  private long received;
 
   RequestBody(Request request, Caller caller, Budget.Share share) {
     this.request = request;
@@ -65,6 +68,16 @@ final class RequestBody {
     return brokenOff;
   }
 
+  /** Whether more of the body may wait in the sockets, with the client's close behind it. */
+  boolean isOpen() {
+    return !ended && !brokenOff;
+  }
+
+  /** How many bytes have been taken from the socket. */
+  long received() {
+    return received;
+  }
+
   /** See {@link Call#body}. */
   InputStream stream() {
     return new FilterInputStream(rawBody()) {
@@ -78,7 +91,10 @@ final class RequestBody {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         int read;
         try {
-          read = ahead.isEmpty() ? in.read(bytes, offset, length) : take(bytes, offset, length);
+          read =
+              ahead.size() == 0
+                  ? in.read(bytes, offset, length)
+                  : ahead.take(ByteBuffer.wrap(bytes, offset, length));
         } catch (IOException e) {
           brokenOff = true;
           throw e;
@@ -97,29 +113,21 @@ final class RequestBody {
     };
   }
 
-  /** Receives so many more bytes, or all that are left, and keeps them for {@link #stream}. */
-  void readAhead(int bytes) {
+  /**
+   * Receives all that a client which has left can have sent, so that its close is seen. That is
+   * kept for {@link #stream}, in this folder.
+   */
+  void readAhead(Path folder) {
+    long until = received + IN_FLIGHT_BYTES;
+    long began = System.nanoTime();
+    byte[] chunk = new byte[CHUNK_BYTES];
     try {
-      for (int left = bytes; left > 0 && !brokenOff; left -= CHUNK_BYTES) {
-        byte[] chunk = chunk(rawBody());
-        if (chunk.length == 0) {
-          return;
-        }
-        share.add(chunk.length);
-        ahead.add(new ByteArrayInputStream(chunk));
+      while (isOpen() && received < until && System.nanoTime() - began < AHEAD_NANOS) {
+        ahead.add(folder, ByteBuffer.wrap(chunk, 0, Math.max(0, rawBody().read(chunk))));
       }
     } catch (IOException lost) {
       brokenOff = true;
     }
-  }
-
-  private int take(byte[] bytes, int offset, int length) {
-    int read = ahead.element().read(bytes, offset, length);
-    if (ahead.element().available() == 0) {
-      ahead.remove();
-    }
-    share.add(-read);
-    return read;
   }
 
   private InputStream rawBody() {
@@ -131,6 +139,8 @@ final class RequestBody {
               long from = System.nanoTime();
               int read = in.read(bytes, offset, length);
               stalls.read(from, System.nanoTime(), Math.max(0, read));
+              received += Math.max(0, read);
+              ended |= read < 0;
               return read;
             }
           };

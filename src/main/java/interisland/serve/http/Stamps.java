@@ -112,7 +112,7 @@ public final class Stamps implements RouteGroup {
 
   /** Begins to hear a call's renewals. */
   public Watch watch(Call call) {
-    Watch watch = new Watch(stampOf(call), call.stalls(), Sender.hostOf(call.client()));
+    Watch watch = new Watch(stampOf(call), call.requestBody().stalls, Sender.hostOf(call.client()));
     call.watchedBy(watch);
     return watch;
   }
@@ -185,6 +185,15 @@ public final class Stamps implements RouteGroup {
         }
         LockSupport.parkNanos(LOOK_NANOS);
       }
+    }
+
+    /** Gives whether another may have changed one of these names since a log position. */
+    CompletableFuture<Boolean> mayUndo(Collection<Name> zones, Collection<Name> names, long since) {
+      return ask(() -> changes.mayUndo(Lease.endedAt(sender, since), zones, names));
+    }
+
+    boolean diskNearlyFull() {
+      return replica.log().diskNearlyFull();
     }
 
     public Sender.Heard now() {

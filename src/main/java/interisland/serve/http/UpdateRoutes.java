@@ -11,6 +11,7 @@ import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +41,11 @@ public final class UpdateRoutes implements RouteGroup {
   private final Updater updater;
   private final Pauses pauses;
   private final Stamps stamps;
+  private final Path scratch;
 
-  public UpdateRoutes(Updater updater, Pauses pauses, Stamps stamps) {
+  /** Uploads that are read ahead are kept in the folder. */
+  public UpdateRoutes(Updater updater, Pauses pauses, Stamps stamps, Path scratch) {
+    this.scratch = scratch;
     this.stamps = stamps;
     this.pauses = pauses;
     this.updater = updater;
@@ -66,8 +70,7 @@ public final class UpdateRoutes implements RouteGroup {
     private final Call call;
     private final Stamps.Watch delays;
     private final Map<Name, Integer> serials = new HashMap<>();
-    private long heardAt = pauses.beforeArrival();
-    private boolean hasReadAhead;
+    private final HiddenClose close;
     private long applied;
     private int faultLine;
     private int lastGoodLine;
@@ -81,6 +84,7 @@ public final class UpdateRoutes implements RouteGroup {
     Upload(Call call, Stamps.Watch delays) {
       this.call = call;
       this.delays = delays;
+      close = new HiddenClose(call, delays, pauses, scratch);
     }
 
     void run() throws IOException {
@@ -159,14 +163,16 @@ public final class UpdateRoutes implements RouteGroup {
       if (!batch.isEmpty()) {
         // Lines may have waited here since before their token was revoked, or their client left.
         faultLine = batchLines.getFirst();
-        readPastPauses();
+        List<Name> zones = batch.stream().map(Transaction::zone).distinct().toList();
+        List<Name> names = batch.stream().flatMap(each -> each.names().stream()).toList();
+        if (!delays.hasStamp() && call.requestBody().isOpen()) {
+          close.lookBefore(zones, names, PATIENCE);
+        }
+        close.lookAfterPauses();
         Editor editor = Editor.of(call.grant(), call.client());
         call.requireClient();
         if (delays.hasStamp()) {
-          delays.requireNotOvertaken(
-              batch.stream().map(Transaction::zone).distinct().toList(),
-              batch.stream().flatMap(each -> each.names().stream()).toList(),
-              read);
+          delays.requireNotOvertaken(zones, names, read);
         }
         saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
         savingLines = batchLines;
@@ -177,22 +183,14 @@ public final class UpdateRoutes implements RouteGroup {
       }
     }
 
-    /**
-     * The close of a client that gave up in a pause or a start waits behind all that it had sent.
-     */
-    private void readPastPauses() {
-      while (pauses.anySince(heardAt) || (!hasReadAhead && call.hasWaitedForStart())) {
-        hasReadAhead = true;
-        heardAt = pauses.now();
-        call.readAhead(RequestBody.IN_FLIGHT_BYTES);
-      }
-    }
-
     private void awaitSaved() {
       if (saving == null) {
         return;
       }
       faultLine = savingLines.getFirst();
+      if (!delays.hasStamp()) {
+        close.lookDuring(saving);
+      }
       Applied result = Call.await(saving, PATIENCE);
       saving = null;
       call.release(savingHeld);

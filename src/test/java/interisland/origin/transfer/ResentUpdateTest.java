@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -314,6 +315,23 @@ class ResentUpdateTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void butNotWhatLayInItsUsedConnection(int skewS) throws IOException {
+    Client client = new Client();
+    assertThat(send(moveAt(skewS, 1), client)).isZero();
+    for (int stall = 0; stall < 2; stall++) {
+      byte[] held = moveAt(skewS, 1);
+      pass(3);
+      deleteByHttp(OTHER);
+      pass(2);
+      client.silenceMs = 5000;
+
+      assertThat(send(held, client)).isEqualTo(Rcode.SERVFAIL);
+      assertThat(printer()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {-200, 0, 200})
   void aDelayedDatagramDoesNotUndoItsHostsLaterUpdateByAnotherKey(int skewS) throws IOException {
     byte[] delayed = moveAt(skewS, 1);
@@ -338,29 +356,47 @@ class ResentUpdateTest {
     assertThat(send(moveAt(0, 2), udp())).isZero();
   }
 
-  @Test
-  void aChangeInTheSecondOfItsSigningMayHaveComeFirst() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {-100, 100, 900})
+  void norAChangeInTheSecondOfItsSigning(int afterMs) throws IOException {
     byte[] delayed = moveAt(0, 1);
-    rig.now += 900;
-    deleteByHttp(CLIENT);
-    rig.now -= 900;
+    pass(1);
+    rig.now += afterMs - 1000;
+    deleteByHttp(OTHER);
+    rig.now -= afterMs - 1000;
     pass(3);
 
-    assertThat(send(delayed, udp())).isZero();
+    assertThat(send(delayed, udp())).isEqualTo(afterMs < 0 ? Rcode.NOERROR : Rcode.SERVFAIL);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 200})
-  void aFastClockThatHasShownItsLeadIsDatedByThat(int leadS) throws IOException {
+  @CsvSource({"6, 600", "200, 600", "6, 7200", "200, 7200"})
+  void aFastClockThatHasShownItsLeadIsDatedByThat(int leadS, int quietS) throws IOException {
     assertThat(send(moveAt(leadS, 2), udp())).isZero();
-    pass(600);
-    byte[] delayed = moveAt(leadS, 1);
+    pass(quietS);
+    List<byte[]> burst = List.of(moveAt(leadS, 1), moveAt(leadS, 1), moveAt(leadS, 1));
     pass(3);
     deleteByHttp(CLIENT);
     pass(3);
 
-    assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    for (byte[] delayed : burst) {
+      assertThat(send(delayed, udp())).isEqualTo(Rcode.SERVFAIL);
+    }
     assertThat(send(moveAt(leadS, 3), udp())).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 0, 0, 0", "20, 0, 0, 2", "120, 60, 3600, 2"})
+  void aClockThatIsSetBackIsBelievedAtItsSecondUpdate(int leadS, int nextS, int quietS, int apartS)
+      throws IOException {
+    assertThat(send(at(leadS, update -> update.add(record("b.earth. 60 TXT b"))), udp())).isZero();
+    pass(quietS);
+    deleteByHttp(OTHER);
+    pass(4);
+
+    assertThat(send(moveAt(nextS, 1), udp())).isEqualTo(Rcode.SERVFAIL);
+    pass(apartS);
+    assertThat(send(moveAt(nextS, 1), udp())).isZero();
   }
 
   @Test

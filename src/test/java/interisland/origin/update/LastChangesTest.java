@@ -23,7 +23,9 @@ import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +155,27 @@ class LastChangesTest {
     propose(new OrderCommand.Begun(load, lease(), List.of(APEX)));
 
     assertThat(update(ADD, unstamped(3000))).isZero();
+  }
+
+  @Test
+  void aLargeBatchIsInDoubtIfItsNamesChangedOrThatIsNoLongerKnown(@TempDir Path folder)
+      throws IOException {
+    List<Name> zones = List.of(APEX);
+    List<Name> names = new ArrayList<>(List.of(RECORD.owner()));
+    IntStream.range(0, 2000).forEach(i -> names.add(Name.of("h" + i + ".earth.")));
+    Lease first = lease();
+    update(OTHER, lease());
+    assertThat(changes.mayUndo(first, zones, names)).isFalse();
+    update(DELETE, lease());
+    assertThat(changes.mayUndo(first, zones, names)).isTrue();
+
+    Lease second = lease();
+    var requests = Collections.nCopies(RecentNames.MOST, requests(OTHER, lease()).requests());
+    propose(new Requests(requests.stream().map(List::getFirst).toList()));
+    assertThat(changes.mayUndo(second, zones, names)).isFalse();
+    assertThat(changes.mayUndo(first, zones, names)).isTrue();
+    replica.restart(folder);
+    assertThat(changes.mayUndo(first, zones, names)).isTrue();
   }
 
   @Test

@@ -72,6 +72,9 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
   /** The next reads get these, as if they had been made before the latest entries. */
   final Queue<View> earlier = new ConcurrentLinkedQueue<>();
 
+  /** The next commands each wait for one of these before they enter the log. */
+  final Queue<CompletableFuture<?>> delays = new ConcurrentLinkedQueue<>();
+
   private final ThreadLoop loop = new ThreadLoop("state");
   private final Map<Channel, Reader> readers = new EnumMap<>(Channel.class);
   private final Scheduler time = new Scheduler();
@@ -110,7 +113,7 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
         List.of(new Token(TOKEN, Grant.everything("all")), new Token(NARROW_TOKEN, narrow));
     access = new Access(tokens, List.of(), networks);
     Stamps stamps = new Stamps(state, updates.lastChanges());
-    updateRoutes = new UpdateRoutes(new Updater(updates, this), new Pauses(ticks), stamps);
+    updateRoutes = new UpdateRoutes(new Updater(updates, this), new Pauses(ticks), stamps, folder);
     server =
         new ApiServer(
             ApiServer.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
@@ -183,7 +186,8 @@ final class LiveIsland implements ReplicatedLog, Views, Transport, ZoneLists, Au
 
   @Override
   public CompletableFuture<Object> propose(byte[] command) {
-    return entry(() -> state.apply(position, new SystemClock().now(), command));
+    return Objects.requireNonNullElse(delays.poll(), CompletableFuture.completedFuture(true))
+        .thenCompose(_ -> entry(() -> state.apply(position, new SystemClock().now(), command)));
   }
 
   @Override

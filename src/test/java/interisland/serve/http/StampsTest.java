@@ -16,12 +16,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Updates that the network held up, whose client's close has not reached the node. */
 class StampsTest {
@@ -123,6 +126,55 @@ class StampsTest {
     assertThat(send(stamp(), other, "", () -> {}, ADD)).contains("\"applied\":1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"b, 5000", "a, 0"})
+  void norDoesALargeBatchOfOtherNames(String changed, int applied) throws IOException {
+    String stamp = stamp();
+    update(DELETE.replace("a.mars", changed + ".mars"));
+
+    String body = lines(4999) + ADD;
+    try (Socket socket = begin(stamp, body.length())) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("\"applied\":" + applied);
+    }
+  }
+
+  /** The close lies behind the unread batches, and the first of them is slow to be saved. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1500", "false, 0", "false, 1500"})
+  void aLongUploadWithoutAStampUndoesAChangeOnlyIfItsClientIsThere(boolean killed, long slowMs)
+      throws IOException {
+    CompletableFuture<Boolean> firstBatch = new CompletableFuture<>();
+    island.delays.add(firstBatch);
+    String body = lines(10_000) + ADD + lines(20_000);
+    try (Socket socket = begin("", body.length() + (killed ? 1 : 0))) {
+      var _ =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  socket.getOutputStream().write(body.getBytes(UTF_8));
+                  if (killed) {
+                    socket.shutdownOutput();
+                  }
+                } catch (IOException e) {
+                  throw new AssertionError(e);
+                }
+              },
+              Thread::startVirtualThread);
+      while (!island.delays.isEmpty()) {
+        pause(10);
+      }
+      update(DELETE);
+      pause(slowMs);
+      firstBatch.complete(true);
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(killed ? "\"error\"" : "\"applied\":30001");
+    }
+    assertThat(hasName()).isEqualTo(!killed);
+  }
+
   @Test
   void aClientThatGivesUpWaitsUntilItsStampHasRunOut() {
     long began = System.nanoTime();
@@ -202,6 +254,12 @@ class StampsTest {
 
     assertThatThrownBy(() -> other.post(UpdateRoutes.PATH, ADD.getBytes(UTF_8)))
         .hasMessageContaining("needs a stamp from /v1/stamp");
+  }
+
+  private static String lines(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> ADD.replace("a.mars", "h" + i + ".mars"))
+        .collect(Collectors.joining());
   }
 
   private String stamp() throws IOException {
