@@ -30,6 +30,9 @@ final class StartReserve {
   /** With less than this left over, a gateway has better uses for the room. */
   private static final long SPARE_BYTES = 64 << 20;
 
+  /** Even the margin leaves this much for the running gateway's small writes. */
+  private static final long RUNNING_BYTES = 1 << 20;
+
   /** Growing costs the disk a write, so the reserve grows ahead of the log. */
   private static final long STEP_BYTES = 256 << 10;
 
@@ -42,6 +45,7 @@ final class StartReserve {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("reserve").daemon().factory());
   private Future<?> looking = CompletableFuture.completedFuture(true);
   private long polls;
+  private volatile boolean started;
 
   StartReserve(Disk disk) {
     this.disk = disk;
@@ -59,8 +63,14 @@ final class StartReserve {
 
   /**
    * Call it about once a second. It never waits for the disk, whose hang its caller must report.
+   *
+   * @param hasStarted whether the start is over, and needs no more of the room that it was given
    */
-  void poll() {
+  void poll(boolean hasStarted) {
+    if (hasStarted != started) {
+      started = hasStarted;
+      polls = 0;
+    }
     if (polls++ % POLLS_A_LOOK == 0 && looking.isDone()) {
       looking = CompletableFuture.runAsync(this::look, looker);
     }
@@ -70,7 +80,10 @@ final class StartReserve {
     try {
       long needed = needed();
       long held = file.toFile().length();
-      long wanted = Math.min(needed, held + disk.freeBytes() - SPARE_BYTES);
+      long room = held + disk.freeBytes();
+      // What a start has left over would go to whatever filled the disk.
+      long least = started ? Math.min(MARGIN_BYTES, room - RUNNING_BYTES) : 0;
+      long wanted = Math.max(least, Math.min(needed, room - SPARE_BYTES));
       if (wanted > held) {
         Allocation.grow(file, wanted + STEP_BYTES);
       } else if (held > needed + SPARE_BYTES) {

@@ -31,11 +31,14 @@ final class NameTrie<V> {
   /** Bit {@code n % 64} is set if a name of n bytes has ever been here. */
   private final long lengths;
 
+  private final int size;
+
   NameTrie() {
-    this(null, 0);
+    this(null, 0, 0);
   }
 
-  private NameTrie(@Nullable Part<V> root, long lengths) {
+  private NameTrie(@Nullable Part<V> root, long lengths, int size) {
+    this.size = size;
     this.root = root;
     this.lengths = lengths;
   }
@@ -59,7 +62,12 @@ final class NameTrie<V> {
 
   /** Sets a name's value, or with null removes it. */
   NameTrie<V> with(Name name, @Nullable V value) {
-    return new NameTrie<>(with(root, 0, name, value), lengths | 1L << name.length());
+    int more = (value == null ? 0 : 1) - (get(name.wire(), 0, name.length()) == null ? 0 : 1);
+    return new NameTrie<>(with(root, 0, name, value), lengths | 1L << name.length(), size + more);
+  }
+
+  int size() {
+    return size;
   }
 
   /** In {@link #HASH_ORDER}. */

@@ -107,6 +107,11 @@ final class TableZones implements Zones {
   }
 
   @Override
+  public int count() {
+    return zones.size();
+  }
+
+  @Override
   public long confirmedAt(String origin) {
     Long time = confirmations.get(origin);
     return time == null ? 0 : time;

@@ -65,6 +65,9 @@ public interface Zones {
   /** In an order that depends only on which zones there are. */
   Collection<Zone> all();
 
+  /** The size of {@link #all}, which takes no time. */
+  int count();
+
   /** The time of the origin's last heartbeat that was caught up with, {@link #ALWAYS}, or 0. */
   long confirmedAt(String origin);
 

@@ -32,7 +32,7 @@ class StartReserveTest {
       Path pipe = folder.resolve("reserve");
       Shell.run("mkfifo", pipe).ok();
 
-      assertTimeoutPreemptively(Duration.ofMinutes(1), new StartReserve(disk)::poll);
+      assertTimeoutPreemptively(Duration.ofMinutes(1), () -> new StartReserve(disk).poll(false));
 
       assertThat(Files.readAllBytes(pipe)).as("the reserve was being opened").isEmpty();
     }

@@ -9,6 +9,7 @@ import interisland.base.health.Refusal;
 import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.RocksDisk;
+import interisland.cluster.folder.DataFolder;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.cluster.member.Founding;
 import interisland.dns.Name;
@@ -109,6 +110,41 @@ class DamagedFolderTest {
         throw new AssertionError(file + " was damaged", e);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoints", "log"})
+  void aPreviewOfASalvageChangesNoFileOfADamagedFolder(String part) throws IOException {
+    found(1);
+    stop();
+    Path data = files.root();
+    Harm.CUT_SHORT.strike(
+        filesUnder(part).stream()
+            .filter(file -> file.getFileName().toString().matches("zone.*|CURRENT"))
+            .toList()
+            .getLast());
+    List<Path> before = Folders.list(data.resolve("log"));
+
+    try (RealFiles stopped = new RealFiles(data)) {
+      var _ = Restoration.salvage("tharsis", stopped, CheapCurves.INSTANCE);
+    }
+    assertThat(Folders.list(data.resolve("log"))).isEqualTo(before);
+  }
+
+  @Test
+  void secondCopiesThatFoundNoRoomAreMadeOnceThereIsSome() {
+    found(1);
+    stop();
+    Folders.delete(files.root().resolve("twins"));
+    start();
+    files.freeBytes = 1 << 20;
+    world.run(3000);
+    DataFolder data = new DataFolder(files);
+    assertThat(data.twins().cover(data.newestCheckpoint())).isFalse();
+
+    files.freeBytes = 1L << 40;
+    world.run(6000);
+    assertThat(data.twins().cover(data.newestCheckpoint())).isTrue();
   }
 
   @Test

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A data folder on RocksDB, as one process has it. Closing it closes what the process left open.
  */
 final class RealFiles implements Disk, AutoCloseable {
+  long freeBytes = 1L << 40;
+
   private final RocksDisk disk;
   private final List<Store> stores = new ArrayList<>();
 
@@ -28,6 +30,12 @@ final class RealFiles implements Disk, AutoCloseable {
   @Override
   public Store open(Path folder) {
     stores.add(disk.open(folder));
+    return stores.getLast();
+  }
+
+  @Override
+  public Store openApart(Path folder, Path working) {
+    stores.add(disk.openApart(folder, working));
     return stores.getLast();
   }
 
@@ -54,7 +62,7 @@ final class RealFiles implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return 1L << 40;
+    return freeBytes;
   }
 
   @Override

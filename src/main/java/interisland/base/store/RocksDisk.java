@@ -115,11 +115,23 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       copyFiles(folder, working);
       return open(working);
-    } catch (UncheckedIOException _) {
-      // The copy may only lack room, so the store itself must say whether it is damaged.
+    } catch (UncheckedIOException e) {
+      // A lack of room must not pass for damage.
+      boolean isFull = freeBytes() < DiskRoom.LEAST_BYTES + bytesToCopy(folder);
       Folders.delete(working);
-      return open(folder);
+      throw isFull
+          ? new UnwritableException("there is no room for a copy of " + folder + "; free some", e)
+          : e;
     }
+  }
+
+  /** Tables are linked. The other files are copied, and then written again as tables. */
+  private static long bytesToCopy(Path saved) {
+    return 2
+        * Folders.list(saved).stream()
+            .filter(file -> !Disk.isTable(file.toString()))
+            .mapToLong(file -> file.toFile().length())
+            .sum();
   }
 
   @Override

@@ -477,13 +477,16 @@ public final class DataFolder {
       return Optional.empty();
     }
     Checkpoint spare = Checkpoint.read(all.get(all.size() - 2));
-    try (LogStore entries = open(spare).log()) {
+    Path working = newScratch("log");
+    try (LogStore entries = openApart(spare, working).log()) {
       long newest = position(all.getLast());
       return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException _) {
       return Optional.empty();
+    } finally {
+      Folders.delete(working);
     }
   }
 

@@ -90,6 +90,10 @@ public final class Twins {
     }
   }
 
+  public boolean haveRoomFor(long bytes) {
+    return disk.freeBytes() - bytes >= LEFT_FREE_BYTES;
+  }
+
   private void complete(Checkpoint checkpoint) {
     Manifest manifest = checkpoint.manifest();
     if (manifest.mark().canRefill()) {
@@ -99,7 +103,7 @@ public final class Twins {
         manifest.files().stream().filter(file -> !Files.exists(twin(file))).toList();
     long bytes = missing.stream().mapToLong(Manifest.File::size).sum();
     try {
-      if (bytes > 0 && disk.freeBytes() - bytes < LEFT_FREE_BYTES) {
+      if (bytes > 0 && !haveRoomFor(bytes)) {
         throw new IOException("there is no room for second copies of " + (bytes >> 20) + " MiB");
       }
       for (Manifest.File file : missing) {

@@ -38,6 +38,9 @@ final class Scrubber {
   private long dueNanos;
   private boolean busy;
 
+  /** Whether the last check found no room for the second copies. */
+  private volatile boolean lacksCopies;
+
   /** {@code pinner} pins a checkpoint, fresh or not. */
   Scrubber(
       DataFolder data,
@@ -64,9 +67,11 @@ final class Scrubber {
   /** {@code damaged} hears of damage that a new checkpoint did not mend. */
   void tick(long checkpointBytes, Consumer<RuntimeException> damaged) {
     long now = environment.raft().nanos();
-    if (busy || now - dueNanos < 0) {
+    boolean hasRoomAgain = lacksCopies && data.twins().haveRoomFor(checkpointBytes);
+    if (busy || (now - dueNanos < 0 && !hasRoomAgain)) {
       return;
     }
+    lacksCopies = false;
     busy = true;
     dueNanos = now + Math.max(LEAST_PAUSE_NANOS, checkpointBytes * PAUSE_NANOS_A_BYTE);
     var _ =
@@ -112,7 +117,9 @@ final class Scrubber {
               try (pin) {
                 Checkpoint sound = new Checkpoint(pin.folder(), pin.manifest()).verified();
                 data.checked();
+                boolean hadRoom = data.twins().haveRoomFor(pin.manifest().bytes());
                 data.twins().scrub(sound);
+                lacksCopies = !hadRoom && !data.twins().cover(sound);
               }
             },
             environment.background());

@@ -25,6 +25,7 @@ import interisland.replication.feed.SeedZone;
 import interisland.zone.Admission;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneLimit;
 import interisland.zone.Zones;
 import interisland.zone.file.Base;
 import java.nio.file.Path;
@@ -166,6 +167,7 @@ public record Genesis(
   }
 
   private void checkZones() {
+    ZoneLimit.STATED.require(zones.size());
     Set<Name> seen = new HashSet<>();
     for (OwnZone zone : zones) {
       Name apex = zone.built().apex();

@@ -14,6 +14,7 @@ import interisland.zone.Behind;
 import interisland.zone.Head;
 import interisland.zone.Zone;
 import interisland.zone.ZoneInfo;
+import interisland.zone.ZoneLimit;
 import interisland.zone.journal.Draft;
 import interisland.zone.journal.Ledger;
 import interisland.zone.lookup.Overrides;
@@ -213,6 +214,7 @@ public final class OwnSerials {
 
   /** Begins the serials of a zone that the caller installs. Gives its first sequence. */
   public long begin(Name apex, int serial) {
+    ZoneLimit.STATED.requireRoom(state.zones().snapshot(), state.island(), apex);
     IslandSerials island = IslandSerials.read(state);
     long now = island.now(state);
     ApexSerials record = ApexSerials.read(store, apex);
@@ -236,6 +238,7 @@ public final class OwnSerials {
   /** Adds a zone whose serials come from a primary. They have no ceiling. */
   public void beginFollowing(Ledger.Copy copy, ZoneInfo info) {
     Name apex = copy.built().apex();
+    ZoneLimit.STATED.requireRoom(state.zones().snapshot(), state.island(), apex);
     ApexSerials record = ApexSerials.read(store, apex);
     if (lineOfVacant(apex, record) == null) {
       record.line = IslandSerials.read(state).unknown.above(serialOf(copy.built()));

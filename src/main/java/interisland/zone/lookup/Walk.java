@@ -187,7 +187,8 @@ final class Walk {
    * Finds the SOA of a denial. A forwarder rejects one from above the domain that it forwards. A
    * resolver's zone spans many real zones, so its SOA is shown as low as a real one could be: at a
    * name that lacks a type, and just above an absent name, DS set or SOA. It then has the TTL 0,
-   * since a cache would take it for proof that a zone begins there.
+   * since a cache would take it for proof that a zone begins there. Such forwarders set DO. Any
+   * other client may be a cache that keeps the SOA against its TTL, so it gets the apex's.
    */
   private void chooseDenial(Zones zones, int type, boolean overridden) {
     ChainStep link = last();
@@ -204,7 +205,8 @@ final class Walk {
     int above = link.name[0] + 1;
     if (Delegations.isResolvers(denial)) {
       int from = passesForAnswer || type == Type.DS || status == Status.NXDOMAIN ? above : 0;
-      denialFrom = link.length - from > denial.owner().length() ? from : AT_APEX;
+      int apex = link.length - denial.owner().length();
+      denialFrom = from >= apex ? AT_APEX : proving ? from : apex;
     } else if (passesForAnswer && overridden && denial.ttl() == 0) {
       denialFrom = link.length == denial.owner().length() ? above : AT_APEX;
     }

@@ -60,11 +60,14 @@ class OutsideDenialTest {
         lost.shop.com. 60 CNAME none.shop.com.
         """
             .formatted(SOA));
-    Message reply = rig.ask(name, type);
+    Message reply = rig.send(ProofsTest.secure(name, type), false);
     boolean atApex = owner.equals(".");
     assertThat(Rig.section(reply, Section.AUTHORITY))
         .containsExactly(owner + (atApex ? SOA : SOA.replace("60 IN", "0 IN")));
     assertThat(Rig.section(reply, Section.ADDITIONAL))
         .isEqualTo(atApex ? List.of() : List.of("." + SOA));
+    assertThat(Rig.section(rig.ask(name, type), Section.AUTHORITY))
+        .as("without DO, as through dnsmasq")
+        .containsExactly("." + (atApex ? SOA : SOA.replace("60 IN", "0 IN")));
   }
 }

@@ -42,7 +42,7 @@ record ListRoom(Context context) {
     long more = size - feed.catalog.size();
     if (more > 0
         && !room.equals(NameRoom.ANY)
-        && context.editor().snapshot().all().size() + more > mostZones(room)) {
+        && context.editor().snapshot().count() + more > mostZones(room)) {
       throw new Refusal(Refusal.Reason.TOO_LARGE, REASON);
     }
   }

@@ -7,6 +7,7 @@ import interisland.base.codec.MalformedException;
 import interisland.base.codec.Sha256;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.zone.ZoneLimit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * on as one.
  */
 public final class Catalog {
-  public static final int MAX_ZONES = 1_000_000;
+  /** An origin at 0.7 may have passed the limit, and its other zones must still be taken. */
+  public static final int MAX_ZONES = 2 * ZoneLimit.STATED.most();
+
   public static final long MAX_NUMBER = 1L << 48;
   private static final int BUCKET_BITS = 7;
 
