@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,14 +75,16 @@ class HttpPortIT {
   @Test
   void updatesPastTheBudgetAreRefusedAndTheNodeGoesOn() throws Exception {
     site.start(false);
-    String record = "\"h%d.earth. 60 IN TXT " + ("x".repeat(249) + " ").repeat(240) + "\"";
-    Path body =
-        Files.writeString(
-            site.folder.resolve("body"),
-            IntStream.range(0, 70)
-                .mapToObj(i -> "{\"zone\":\"earth.\",\"add\":[" + record.formatted(i) + "]}\n")
-                .collect(Collectors.joining()));
-    String url = "http://" + NODE + ":8053/v1/updates";
+    String record = "\"h%d.u%d.earth. 60 IN TXT " + ("x".repeat(249) + " ").repeat(240) + "\"";
+    // Each has names of its own, so none can overtake another.
+    for (int upload = 1; upload <= 100; upload++) {
+      StringBuilder lines = new StringBuilder();
+      for (int i = 0; i < 70; i++) {
+        lines.append("{\"zone\":\"earth.\",\"add\":[" + record.formatted(i, upload) + "]}\n");
+      }
+      Files.writeString(site.folder.resolve("body" + upload), lines);
+    }
+    Path body = site.folder.resolve("body1");
     String codes =
         site.run(
                 "curl",
@@ -97,18 +97,16 @@ class HttpPortIT {
                 "--parallel-max",
                 100,
                 "-w",
-                "%{stderr}%{http_code}%header{Interisland-Overtaken} ",
+                "%{stderr}%{http_code} ",
                 "-H",
                 "Authorization: Bearer " + token(),
-                "--data-binary",
-                "@" + body,
-                url + "?n=[1-100]")
+                "-X",
+                "POST",
+                "-T",
+                site.folder.resolve("body[1-100]"),
+                "http://" + NODE + ":8053/v1/updates")
             .err();
-    // All change the same names, so one that stalls for 2 s is overtaken by the others.
-    assertThat(codes.strip().split(" "))
-        .hasSize(100)
-        .contains("200", "429")
-        .isSubsetOf("200", "429", "503true");
+    assertThat(codes.strip().split(" ")).hasSize(100).containsOnly("200", "429");
     assertThat(site.call(NODE, token(), "POST", "/v1/updates", "--data-binary", "@" + body).out())
         .contains("\"applied\":70");
   }

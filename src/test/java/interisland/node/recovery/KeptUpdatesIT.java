@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeptUpdatesIT {
   private static final String LAPTOP = "laptop.farm.earth.";
   private static final String BARN = "barn A 10.0.0.1";
+
+  private @Nullable String printedBase;
 
   @Test
   void aLoadThatWouldUndoAnUpdateIsRefusedWhateverItsSerial() throws Exception {
@@ -278,7 +281,7 @@ class KeptUpdatesIT {
       lab.command("zone", "add", farm(drill, 1, BARN)).ok();
       String first = lab.command("zone", "export", "farm.earth.").ok();
       String second = lab.command("zone", "export", "farm.earth.").ok();
-      lab.command("zone", "load", edited(drill, first.replaceFirst("barn.*", ""), 2, "alpha")).ok();
+      loadAnew(lab, edited(drill, first.replaceFirst("barn.*", ""), 2, "alpha"));
       assertThat(lab.command("zone", "load", edited(drill, second, 9, "alpha")).err())
           .contains("barn.farm.earth.", "since then deleted");
 
@@ -388,13 +391,11 @@ class KeptUpdatesIT {
       lab.command("zone", "add", farm(drill, 1)).ok();
       String export =
           lab.command("zone", "export", "farm.earth.").ok() + "pump.farm.earth. 60 A 10.0.0.3\n";
-      var first = lab.command("zone", "load", edited(drill, export, 2, "alpha"));
-      String base =
-          Base.parse(first.err().replaceFirst("(?s).*--base (\\S+)\\..*", "$1")).toString();
+      loadAnew(lab, edited(drill, export, 2, "alpha"));
 
       assertThat(lab.command("zone", "load", edited(drill, export, 3, "beta")).err())
           .contains("alpha.farm.earth.");
-      lab.command("zone", "load", edited(drill, export, 3, "beta"), "--base", base).ok();
+      loadAgain(lab, edited(drill, export, 3, "beta"));
     }
   }
 
@@ -479,7 +480,7 @@ class KeptUpdatesIT {
           .contains("alpha.farm.earth.", "may never have had");
 
       String second = lab.command("zone", "export", "farm.earth.").ok();
-      lab.command("zone", "load", edited(drill, second, 3, "beta")).ok();
+      loadAnew(lab, edited(drill, second, 3, "beta"));
       assertThat(lab.command("zone", "load", edited(drill, first, 100, "alpha")).err())
           .contains("beta.farm.earth.", "may never have had");
 
@@ -491,6 +492,15 @@ class KeptUpdatesIT {
       lab.command("zone", "load", farm(drill, 7, BARN)).ok();
       assertThat(lab.command("zone", "load", edited(drill, moved, 8, "barn")).err())
           .contains("the file was exported at serial", "since then");
+      assertThat(
+              lab.command(
+                      "zone",
+                      "load",
+                      edited(drill, moved.replaceFirst("alpha.*", ""), 8, "delta"),
+                      "--base",
+                      printedBase)
+                  .err())
+          .contains("barn.farm.earth.", "may never have had");
     }
   }
 
@@ -501,12 +511,11 @@ class KeptUpdatesIT {
       lab.command("zone", "add", farm(drill, 1, BARN)).ok();
       lab.command("zone", "set", "farm.earth.", "--no-updates").ok();
       String export = lab.command("zone", "export", "farm.earth.").ok();
-      lab.command("zone", "load", edited(drill, export, 2, "alpha")).ok();
-      String base = exportedBase(lab);
+      loadAnew(lab, edited(drill, export, 2, "alpha"));
       restore(drill);
       Path less =
           edited(drill, export.replaceFirst("barn.*", ""), exportedSerial(lab) + 1, "alpha");
-      lab.command("zone", "load", less, "--base", base).ok();
+      loadAgain(lab, less);
     }
   }
 
@@ -517,19 +526,23 @@ class KeptUpdatesIT {
       lab.command("zone", "add", farm(drill, 1, "www.farm.earth. 60 A 10.0.0.9")).ok();
       String export = lab.command("zone", "export", "farm.earth.").ok();
       for (int serial = 2; serial <= 4; serial++) {
-        String signing =
-            """
-            farm.earth. 60 DNSKEY 257 3 13 %3$s
-            farm.earth. 0 NSEC3PARAM 1 0 0 0%1$d
-            %2$s.farm.earth. 60 NSEC3 1 0 0 0%1$d %2$s A
-            %2$s.farm.earth. 60 RRSIG NSEC3 13 3 60 20600101000000 20200101000000 1 farm.earth. %3$s
-            """
-                .formatted(serial, ("" + serial).repeat(32), serial + "A".repeat(85) + "==");
-        loadAgain(lab, edited(drill, export + signing, serial, "www"));
+        loadAgain(lab, edited(drill, export + signing(serial, serial), serial, "www"));
       }
-      assertThat(lab.command("zone", "load", edited(drill, export, 5, "www")).err())
+      // What a signer makes anew counts as no edit, even under the export's own base.
+      loadAnew(lab, edited(drill, export + signing(4, 5), 5, "www"));
+      assertThat(lab.command("zone", "load", edited(drill, export, 6, "www")).err())
           .contains("DNSKEY", "may never have had");
     }
+  }
+
+  private static String signing(int key, int round) {
+    return """
+        farm.earth. 60 DNSKEY 257 3 13 %3$s
+        farm.earth. 0 NSEC3PARAM 1 0 0 0%1$d
+        %2$s.farm.earth. 60 NSEC3 1 0 0 0%1$d %2$s A
+        %2$s.farm.earth. 60 RRSIG NSEC3 13 3 60 20600101000000 20200101000000 1 farm.earth. %3$s
+        """
+        .formatted(round, ("" + round).repeat(32), key + "A".repeat(85) + "==");
   }
 
   /** An export with another serial and one more host. */
@@ -552,19 +565,26 @@ class KeptUpdatesIT {
     var _ = client.post("/v1/admin/zones/load?zone=farm.earth.", Files.readAllBytes(file));
   }
 
-  /** Loads a read-only file with the base that the last load made. */
-  private static void loadAgain(RunningLab lab, Path file) {
-    lab.command("zone", "load", file, "--base", exportedBase(lab)).ok();
+  /** Loads a read-only file, and keeps the base that this prints. */
+  private void loadAnew(RunningLab lab, Path file) {
+    printedBase = null;
+    loadAgain(lab, file);
+  }
+
+  /** The same, with the base that was printed last. */
+  private void loadAgain(RunningLab lab, Path file) {
+    var load =
+        printedBase == null
+            ? lab.command("zone", "load", file)
+            : lab.command("zone", "load", file, "--base", printedBase);
+    load.ok();
+    printedBase = Base.parse(load.err().replaceFirst("(?s).*--base (\\S+)\\..*", "$1")).toString();
   }
 
   private static int exportedSerial(RunningLab lab) {
-    return Base.parse(exportedBase(lab)).serial();
-  }
-
-  private static String exportedBase(RunningLab lab) {
     String comment =
         lab.command("zone", "export", "farm.earth.").ok().lines().findFirst().orElseThrow();
-    return comment.substring(Base.MARK.length());
+    return Base.parse(comment.substring(Base.MARK.length())).serial();
   }
 
   /** The file is read-only, so it keeps its base. {@link MovedBaseIT} has the other kind. */

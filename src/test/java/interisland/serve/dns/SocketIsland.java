@@ -20,7 +20,6 @@ import interisland.dns.access.SignedRequests;
 import interisland.dns.access.TsigKey;
 import interisland.origin.transfer.KeyedExchange;
 import interisland.origin.transfer.Transfers;
-import interisland.origin.update.Updater;
 import interisland.ticket.Island;
 import interisland.ticket.Requester;
 import interisland.ticket.TicketIssuer;
@@ -61,7 +60,8 @@ final class SocketIsland implements AutoCloseable {
   static final String KEY = "hmac-sha256:ops.:" + "A".repeat(40);
 
   final List<Node> nodes = new ArrayList<>();
-  final List<Updater.Arrival> arrivals = new CopyOnWriteArrayList<>();
+  volatile KeyedExchange.Updates updates =
+      (_, _, _, _) -> CompletableFuture.completedFuture(Rcode.NOERROR);
   final List<Requester> requesters = new CopyOnWriteArrayList<>();
   volatile CompletableFuture<TicketIssuer.Pending> ticket =
       CompletableFuture.completedFuture(new TicketIssuer.Pending("t1", Expectation.NO_ROUTE));
@@ -91,10 +91,8 @@ final class SocketIsland implements AutoCloseable {
           new KeyedExchange(
               access,
               (_, _) -> false,
-              (_, arrival, _, _) -> {
-                arrivals.add(arrival);
-                return CompletableFuture.completedFuture(Rcode.NOERROR);
-              },
+              (message, arrival, inTime, permit) ->
+                  updates.update(message, arrival, inTime, permit),
               transfers,
               Notifications.NONE,
               loop,
