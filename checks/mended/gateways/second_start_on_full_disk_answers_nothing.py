@@ -7,17 +7,17 @@ Run from the root of a checkout. Exits 1 while the fault is there."""
 from rig import *
 
 init("earth", 1, EARTH, {"earth.": "www A 192.0.2.1\n"})
-must("mkdir -p earth/data && mount -t tmpfs -o size=400m none earth/data")
+must("mkdir -p earth/data/earth-1 && mount -t tmpfs -o size=400m none earth/data/earth-1")
 form("earth")
 node = start("earth", EARTH)
-assert node.up and wait(lambda: os.path.exists("earth/data/reserve"))
+assert node.up and wait(lambda: os.path.exists("earth/data/earth-1/reserve"))
 answered = []
 for round in range(4):
     time.sleep(3)
     node.kill(), node.wait()
     time.sleep(1)
-    sh(f"cat /dev/zero >earth/data/ballast{round}")
+    sh(f"cat /dev/zero >earth/data/earth-1/ballast{round}")
     node = start("earth", EARTH, 20)
     answered.append(bool(node.up and ask(EARTH, "www.earth.").answer))
-    print(sh("ls -l earth/data/reserve; df -k earth/data | tail -1"))
+    print(sh("ls -l earth/data/earth-1/reserve; df -k earth/data/earth-1 | tail -1"))
 verdict(all(answered), f"the starts answered: {answered}")

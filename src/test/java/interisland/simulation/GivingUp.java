@@ -24,7 +24,8 @@ import org.xbill.DNS.Update;
 /**
  * A client adds a record, gives up, waits for its stamp to run out, and deletes the record by
  * another way. The addition is held up in the network, or by whatever befalls its gateway. It must
- * never follow the deletion. Every second addition is a signed datagram from another host.
+ * never follow the deletion. Every second addition is a signed datagram from another host, and
+ * every fourth is the first try of a client that is killed, and so waits for nothing.
  */
 final class GivingUp implements Story {
   private static final long PATIENCE_MS = 2000;
@@ -54,15 +55,21 @@ final class GivingUp implements Story {
   private void add(Machine machine) {
     StateContext state = machine.gateway().island().state();
     var heard = Sender.Heard.ago(state.peekPosition(), state.clock(), 0, PATIENCE_MS);
+    var sender = new Sender(++additions, 1, () -> heard);
+    boolean killed = additions % 4 == 1;
     var addition =
         new Addition(
-            zones.newAddress(Workload.below("n" + ++additions, apex)),
-            new Sender(additions, 1, () -> heard),
+            zones.newAddress(Workload.below("n" + additions, apex)),
+            killed ? sender.lastSeenAt(heard::position) : sender,
             zones.world.millis() + PATIENCE_MS,
             zones.random.nextBoolean());
-    givenUp.add(addition);
     if (!addition.inNetwork) {
       send(machine, addition);
+    }
+    if (killed) {
+      delete(machine, addition);
+    } else {
+      givenUp.add(addition);
     }
   }
 
@@ -127,7 +134,8 @@ final class GivingUp implements Story {
           if (result.count() == 1) {
             deleted.add(addition.record.owner());
             if (addition.inNetwork) {
-              desk(addition).ifPresent(other -> send(other, addition));
+              (addition.sender.tentative().getAsLong() == 0 ? desk(addition) : zones.desk(home))
+                  .ifPresent(other -> send(other, addition));
             }
           }
         });

@@ -10,8 +10,11 @@ import interisland.dns.Name;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * When clients last changed each zone and name, and last gave an order, so that the log can refuse
@@ -37,6 +40,10 @@ public final class LastChanges {
   private static final int ALL_NAMES = 3;
   private static final int BULK = 4;
   private static final int MANY_ZONES = 5;
+  private static final int SMALL = 6;
+
+  /** The sender of a row that counts against every other. */
+  private static final long NOBODY = -1;
 
   /** Twice the usual fudge of a signature, in the clocks' tolerances of 30 s. */
   private static final int GENERATION_TOLERANCES = 20;
@@ -44,8 +51,8 @@ public final class LastChanges {
   /** A large update has up to this many of its zones noted. */
   private static final int FEW_ZONES = 16;
 
-  /** More names than this are not looked up one by one before they are proposed. */
-  private static final int FEW_NAMES = 1000;
+  /** Of more names than this, only those are looked up that small updates have changed. */
+  private static final int FEW_NAMES = 32;
 
   /** The last change of something, its sender, and the last change by any other. */
   private record Last(long sender, Mark own, Mark others) {
@@ -60,6 +67,7 @@ public final class LastChanges {
     static final Subject ORDERS = new Subject(ORDER, Name.ROOT);
     static final Subject ANY_ZONE = new Subject(MANY_ZONES, Name.ROOT);
     static final Subject BULKS = new Subject(BULK, Name.ROOT);
+    static final Subject SMALLS = new Subject(SMALL, Name.ROOT);
   }
 
   /**
@@ -76,7 +84,7 @@ public final class LastChanges {
   /** What the present log entry has changed, and will write once. */
   private final Map<Subject, Last> unwritten = new HashMap<>();
 
-  private final RecentNames recent = new RecentNames();
+  private final List<Name> unwrittenNames = new ArrayList<>();
   private volatile Head head = Head.NONE;
   private boolean headUnwritten;
 
@@ -117,7 +125,8 @@ public final class LastChanges {
         end.position(),
         end.elapsed(),
         end.time(),
-        heard.isStamp());
+        heard.isStamp(),
+        sender.tentative().getAsLong());
   }
 
   /** Whether the log shows that a lease has ended. */
@@ -169,45 +178,50 @@ public final class LastChanges {
         : hasChanged(judged(lease), zones, names)) {
       throw overtaken();
     }
+    requireUnchanged(lease, zones, names);
+  }
+
+  /** Refuses a {@linkplain Lease#tentative first try} whose names another has changed. */
+  void requireUnchanged(Lease lease, Collection<Name> zones, Collection<Name> names) {
+    if (lease.tentative() != 0
+        && !names.isEmpty()
+        && mayUndo(lease.endedAt(lease.tentative()), zones, names)) {
+      throw overtaken();
+    }
   }
 
   /**
-   * Whether another may have changed what a call changes, at any time since its lease's position.
-   * An order has no names, and is judged by its zones. The answer may differ between gateways.
+   * Whether another has changed what a stamped call changes, at any time since its stamp. An order
+   * has no names, and is judged by its zones.
    */
   public boolean mayUndo(Lease lease, Collection<Name> zones, Collection<Name> names) {
     Lease strict = lease.withoutGrace();
-    return isOvertaken(strict, zones)
-        && (names.isEmpty()
-            || (names.size() <= FEW_NAMES
-                ? hasChanged(strict, zones, names)
-                : recent.mayInclude(names, lease.position())
-                    || hasChanged(strict, zones, names, List.of())));
+    return isOvertaken(strict, zones) && (names.isEmpty() || hasChanged(strict, zones, names));
   }
 
   private boolean hasChanged(Lease lease, Collection<Name> zones, Collection<Name> names) {
-    return hasChanged(lease, zones, names, names);
-  }
-
-  /** Small updates count only for the names that are looked up. */
-  private boolean hasChanged(
-      Lease lease, Collection<Name> zones, Collection<Name> names, Collection<Name> lookedUp) {
     Head now = current();
     if (!now.latest.isPast(lease) || names.isEmpty()) {
       return false;
     }
-    List<Subject> subjects = new ArrayList<>();
-    zones.forEach(zone -> subjects.add(new Subject(ALL_NAMES, zone)));
-    lookedUp.forEach(name -> subjects.add(new Subject(NAME, name)));
     return now.forgotten.isPast(lease)
-        || hasChanged(now.generation, lease, subjects, names)
-        || (now.older.isPast(lease) && hasChanged(now.generation - 1, lease, subjects, names));
+        || hasChanged(now.generation, lease, zones, names)
+        || (now.older.isPast(lease) && hasChanged(now.generation - 1, lease, zones, names));
   }
 
   private boolean hasChanged(
-      long generation, Lease lease, List<Subject> subjects, Collection<Name> names) {
-    return subjects.stream().anyMatch(subject -> hasChanged(key(generation, subject), lease))
-        || bulks(generation).overtake(lease, names);
+      long generation, Lease lease, Collection<Name> zones, Collection<Name> names) {
+    Set<Name> suspects = new HashSet<>(names);
+    if (names.size() > FEW_NAMES) {
+      Set<Name> changed = new HashSet<>(rows(generation, Subject.SMALLS).among(names, lease));
+      changed.addAll(unwrittenNames);
+      suspects.retainAll(changed);
+    }
+    return Stream.concat(
+                zones.stream().map(zone -> new Subject(ALL_NAMES, zone)),
+                suspects.stream().map(name -> new Subject(NAME, name)))
+            .anyMatch(subject -> hasChanged(key(generation, subject), lease))
+        || !rows(generation, Subject.BULKS).among(names, lease).isEmpty();
   }
 
   /** A subject has a row for each host's signed updates, and one for its other changes. */
@@ -242,10 +256,8 @@ public final class LastChanges {
   /** Notes a small update. */
   void updated(Lease lease, Collection<Name> zones, Collection<Name> names, boolean signed) {
     zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
-    for (Name name : names) {
-      put(new Subject(NAME, name), lease, signed);
-      recent.add(replica.position(), name);
-    }
+    names.forEach(name -> put(new Subject(NAME, name), lease, signed));
+    unwrittenNames.addAll(names);
   }
 
   /**
@@ -262,11 +274,11 @@ public final class LastChanges {
       zones.forEach(zone -> note(new Subject(ZONE, zone), lease));
     }
     Mark given = new Mark(now.position(), now.elapsed() - age, now.time() - age);
-    bulks(head.generation).add(lease.sender(), given, head.latest, names);
+    rows(head.generation, Subject.BULKS).add(lease.sender(), given, head.latest, names);
   }
 
-  private BulkChanges bulks(long generation) {
-    return new BulkChanges(replica.store(), key(generation, Subject.BULKS).toBytes());
+  private ChangedNames rows(long generation, Subject kind) {
+    return new ChangedNames(replica.store(), key(generation, kind).toBytes());
   }
 
   void finishEntry() {
@@ -285,6 +297,10 @@ public final class LastChanges {
                         .write(last.own.write(new ByteWriter().u64(last.sender)))
                         .toBytes()));
     unwritten.clear();
+    if (!unwrittenNames.isEmpty()) {
+      rows(now.generation, Subject.SMALLS).add(NOBODY, now.latest, now.latest, unwrittenNames);
+      unwrittenNames.clear();
+    }
     ByteWriter out = new ByteWriter().u64(now.epoch).u64(now.generation).u64(now.began);
     List.of(now.latest, now.older, now.forgotten).forEach(mark -> mark.write(out));
     replica.store().put(HEAD, out.toBytes());
@@ -293,13 +309,13 @@ public final class LastChanges {
   void reload() {
     headUnwritten = false;
     unwritten.clear();
+    unwrittenNames.clear();
     byte[] row = replica.store().get(HEAD);
     ByteReader in = row == null ? null : new ByteReader(row);
     head =
         in == null
             ? Head.NONE
             : new Head(in.u64(), in.u64(), in.u64(), Mark.read(in), Mark.read(in), Mark.read(in));
-    recent.restartAt(current().latest.position());
   }
 
   /** Positions begin again with each epoch. */
@@ -323,7 +339,6 @@ public final class LastChanges {
     if (now.epoch != replica.epoch() || now.latest.elapsed() > elapsed + 2 * tolerance) {
       finishEntry();
       replica.store().deletePrefix(Keyspace.UPDATE.key(ROWS).toBytes());
-      recent.restartAt(0);
       now = new Head(replica.epoch(), 1, elapsed, Mark.NONE, Mark.NONE, Mark.NONE);
     } else if (elapsed - now.began > GENERATION_TOLERANCES * tolerance) {
       finishEntry();

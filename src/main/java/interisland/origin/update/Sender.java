@@ -4,6 +4,7 @@ import interisland.base.codec.ByteReader;
 import interisland.base.codec.Sha256;
 import interisland.base.time.MissionClock;
 import java.net.InetAddress;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -12,17 +13,24 @@ import java.util.function.Supplier;
  * @param id tells its own changes from those of others
  * @param host a hash of its address
  * @param heard any thread may ask, each time that a command is about to be proposed
+ * @param tentative likewise. See {@link Lease#tentative}
  */
-public record Sender(long id, long host, Supplier<Heard> heard, Editor editor) {
+public record Sender(
+    long id, long host, Supplier<Heard> heard, Editor editor, LongSupplier tentative) {
   /** One that is never taken to have given up. */
   public static final Sender UNKNOWN = new Sender(0, 0, () -> Heard.ALWAYS);
 
   public Sender(long id, long host, Supplier<Heard> heard) {
-    this(id, host, heard, Editor.UNKNOWN);
+    this(id, host, heard, Editor.UNKNOWN, () -> 0);
   }
 
   public Sender as(Editor known) {
-    return new Sender(id, host, heard, known);
+    return new Sender(id, host, heard, known, tentative);
+  }
+
+  /** For a first try, given the last log position at which the client was surely there. */
+  public Sender lastSeenAt(LongSupplier position) {
+    return new Sender(id, host, heard, editor, () -> Math.max(1, position.getAsLong()));
   }
 
   /**

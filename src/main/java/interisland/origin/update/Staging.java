@@ -132,6 +132,8 @@ final class Staging {
       List<Name> names = transaction.names();
       if (part.last() || !part.lease().stamped()) {
         lastChanges.requireInTime(part.lease(), List.of(old.zone()), names);
+      } else {
+        lastChanges.requireUnchanged(part.lease(), List.of(old.zone()), names);
       }
       if (part.last()) {
         if (part.editor() != null) {

@@ -16,7 +16,7 @@
 ///   by any other host or by HTTP. An order that names a zone changes all of its names. A slow
 ///   clock makes an update look old. One from a clock that is plainly fast is dated by its arrival,
 ///   or by the start of the silence that it ends on a TCP connection. A gateway allows for a lead
-///   that the address has shown it in the last hour.
+///   that the address has shown.
 /// - Is out of turn: Its address has signed an update of one of its names at least 2 s later. Or
 ///   that was signed no earlier, and this one is late and took 2 s longer to come, by another
 ///   connection or by UDP.

@@ -331,7 +331,7 @@ public final class Call implements AutoCloseable {
     return await(future, LOOK);
   }
 
-  static boolean endsWithin(CompletableFuture<Boolean> ended, Duration time) {
+  private static boolean endsWithin(CompletableFuture<Boolean> ended, Duration time) {
     try {
       return ended.get(time.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException _) {

@@ -163,9 +163,7 @@ public final class Stamps implements RouteGroup {
         var _ = Call.await(notOvertaken(zones));
         return;
       }
-      if (stamp.epoch != replica.epoch()) {
-        throw LastChanges.overtaken();
-      }
+      requireEpoch();
       Lease lease = changes.lease(sender);
       Collection<Name> judged = stillWaits() ? names : List.of();
       CompletableFuture<Boolean> doubt = ask(() -> changes.mayUndo(lease, zones, judged));
@@ -187,13 +185,16 @@ public final class Stamps implements RouteGroup {
       }
     }
 
-    /** Gives whether another may have changed one of these names since a log position. */
-    CompletableFuture<Boolean> mayUndo(Collection<Name> zones, Collection<Name> names, long since) {
-      return ask(() -> changes.mayUndo(Lease.endedAt(sender, since), zones, names));
+    /** For a first try of updates, which any change of their names since the last stamp refuses. */
+    Sender tentative() {
+      requireEpoch();
+      return sender.lastSeenAt(() -> heard().position());
     }
 
-    boolean diskNearlyFull() {
-      return replica.log().diskNearlyFull();
+    private void requireEpoch() {
+      if (requireNonNull(stamp).epoch != replica.epoch()) {
+        throw LastChanges.overtaken();
+      }
     }
 
     public Sender.Heard now() {

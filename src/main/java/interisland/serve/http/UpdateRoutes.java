@@ -7,6 +7,7 @@ import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Editor;
+import interisland.origin.update.LastChanges;
 import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
@@ -77,6 +78,8 @@ public final class UpdateRoutes implements RouteGroup {
     private long batchHeld;
     private long savingHeld;
     private @Nullable CompletableFuture<Applied> saving;
+    private boolean isFirstTry;
+    private List<Transaction> savingBatch = List.of();
     private List<Integer> savingLines = List.of();
     private List<Transaction> batch = new ArrayList<>();
     private List<Integer> batchLines = new ArrayList<>();
@@ -158,49 +161,73 @@ public final class UpdateRoutes implements RouteGroup {
     }
 
     private void handOver() {
-      Sender.Heard read = delays.now();
       awaitSaved();
-      if (!batch.isEmpty()) {
-        // Lines may have waited here since before their token was revoked, or their client left.
-        faultLine = batchLines.getFirst();
-        List<Name> zones = batch.stream().map(Transaction::zone).distinct().toList();
-        List<Name> names = batch.stream().flatMap(each -> each.names().stream()).toList();
-        if (!delays.hasStamp() && call.requestBody().isOpen()) {
-          close.lookBefore(zones, names, PATIENCE);
-        }
-        close.lookAfterPauses();
-        Editor editor = Editor.of(call.grant(), call.client());
-        call.requireClient();
-        if (delays.hasStamp()) {
-          delays.requireNotOvertaken(zones, names, read);
-        }
-        saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
-        savingLines = batchLines;
-        savingHeld = batchHeld;
-        batchHeld = 0;
-        batch = new ArrayList<>();
-        batchLines = new ArrayList<>();
+      if (batch.isEmpty()) {
+        return;
       }
+      savingBatch = batch;
+      savingLines = batchLines;
+      savingHeld = batchHeld;
+      batchHeld = 0;
+      batch = new ArrayList<>();
+      batchLines = new ArrayList<>();
+      faultLine = savingLines.getFirst();
+      close.lookAfterPauses();
+      // The close of a client whose whole body has come is seen before each step.
+      isFirstTry = delays.hasStamp() || call.requestBody().isOpen();
+      long seen = close.lastSeen();
+      save(
+          delays.hasStamp()
+              ? delays.tentative()
+              : isFirstTry ? delays.sender().lastSeenAt(() -> seen) : delays.sender());
+    }
+
+    /** Lines may have waited here since before their token was revoked, or their client left. */
+    private void save(Sender sender) {
+      Editor editor = Editor.of(call.grant(), call.client());
+      call.requireClient();
+      saving = updater.apply(savingBatch, call.permit(), sender.as(editor));
     }
 
     private void awaitSaved() {
-      if (saving == null) {
-        return;
+      while (saving != null) {
+        faultLine = savingLines.getFirst();
+        Applied result = Call.await(saving, PATIENCE);
+        saving = null;
+        applied += result.count();
+        serials.putAll(result.serials());
+        Refusal refusal = result.refusal();
+        if (refusal == null) {
+          savingBatch = List.of();
+          call.release(savingHeld);
+          return;
+        }
+        int saved = Math.min(result.count(), savingLines.size() - 1);
+        savingBatch = savingBatch.subList(saved, savingBatch.size());
+        savingLines = savingLines.subList(saved, savingLines.size());
+        faultLine = savingLines.getFirst();
+        if (!isFirstTry || !LastChanges.wasOvertaken(refusal)) {
+          throw refusal;
+        }
+        tryAgain();
       }
-      faultLine = savingLines.getFirst();
-      if (!delays.hasStamp()) {
-        close.lookDuring(saving);
+    }
+
+    /**
+     * Sends the rest of a batch whose names another has just changed, if its client is still there.
+     * This try allows for further changes, or a busy name could never be changed.
+     */
+    private void tryAgain() {
+      isFirstTry = false;
+      if (delays.hasStamp()) {
+        delays.requireNotOvertaken(
+            savingBatch.stream().map(Transaction::zone).distinct().toList(),
+            savingBatch.stream().flatMap(each -> each.names().stream()).toList(),
+            delays.now());
+      } else {
+        close.look();
       }
-      Applied result = Call.await(saving, PATIENCE);
-      saving = null;
-      call.release(savingHeld);
-      applied += result.count();
-      serials.putAll(result.serials());
-      Refusal refusal = result.refusal();
-      if (refusal != null) {
-        faultLine = savingLines.get(Math.min(result.count(), savingLines.size() - 1));
-        throw refusal;
-      }
+      save(delays.sender());
     }
   }
 }

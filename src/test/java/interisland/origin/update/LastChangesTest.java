@@ -23,7 +23,6 @@ import interisland.zone.journal.StoredLedger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,9 +73,41 @@ class LastChangesTest {
     assertThat(hasName()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "500, false", "500, true"})
+  void oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing(int more, boolean sameEntry) {
+    List<Rr> records = new ArrayList<>(List.of(RECORD));
+    IntStream.range(0, more).forEach(i -> records.add(RecordText.parse("h" + i + "." + RECORD)));
+    var add = new Transaction(APEX, List.of(), records);
+    Lease ofLiveClient = firstTry();
+    update(OTHER, lease());
+    assertThat(update(add, ofLiveClient)).isOne();
+
+    Lease ofDeadClient = firstTry();
+    now += 1000;
+    List<byte[]> both = new ArrayList<>(requests(DELETE, lease()).requests());
+    both.addAll(requests(add, ofDeadClient).requests());
+    if (sameEntry) {
+      propose(new Requests(both));
+    } else {
+      both.forEach(each -> propose(new Requests(List.of(each))));
+    }
+    assertThat(hasName()).isFalse();
+  }
+
+  @Test
+  void norDoesAPieceOfItsLargeTransaction() {
+    Lease ofDeadClient = firstTry();
+    update(DELETE, lease());
+    long id = (Long) propose(new UpdateCommand.Begin(APEX)).getFirst();
+
+    var part = new UpdateCommand.Part(id, 0, false, ADD.toPart(null), ofDeadClient, null, 0);
+    assertThat(((Applied) propose(part).getFirst()).refusal()).matches(LastChanges::wasOvertaken);
+  }
+
   @Test
   @KnownBug("killed-client")
-  void oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing() {
+  void norDoesItsSecondTry() {
     Lease ofDeadClient = lease();
     now += 1000;
     update(DELETE, lease());
@@ -158,27 +189,6 @@ class LastChangesTest {
   }
 
   @Test
-  void aLargeBatchIsInDoubtIfItsNamesChangedOrThatIsNoLongerKnown(@TempDir Path folder)
-      throws IOException {
-    List<Name> zones = List.of(APEX);
-    List<Name> names = new ArrayList<>(List.of(RECORD.owner()));
-    IntStream.range(0, 2000).forEach(i -> names.add(Name.of("h" + i + ".earth.")));
-    Lease first = lease();
-    update(OTHER, lease());
-    assertThat(changes.mayUndo(first, zones, names)).isFalse();
-    update(DELETE, lease());
-    assertThat(changes.mayUndo(first, zones, names)).isTrue();
-
-    Lease second = lease();
-    var requests = Collections.nCopies(RecentNames.MOST, requests(OTHER, lease()).requests());
-    propose(new Requests(requests.stream().map(List::getFirst).toList()));
-    assertThat(changes.mayUndo(second, zones, names)).isFalse();
-    assertThat(changes.mayUndo(first, zones, names)).isTrue();
-    replica.restart(folder);
-    assertThat(changes.mayUndo(first, zones, names)).isTrue();
-  }
-
-  @Test
   void soIsAnOrder() {
     byte[] enclosed = replica.state.enclose(requests(ADD, Lease.NONE));
     var late = new OrderCommand.First(lease(), List.of(APEX), enclosed);
@@ -234,6 +244,11 @@ class LastChangesTest {
   private Lease lease() {
     var heard = new Sender.Heard(replica.state.peekPosition(), now, now, 2000);
     return changes.lease(new Sender(++senders, 1, () -> heard));
+  }
+
+  private Lease firstTry() {
+    var heard = new Sender.Heard(replica.state.peekPosition(), now, now, 2000);
+    return changes.lease(new Sender(++senders, 1, () -> heard).lastSeenAt(heard::position));
   }
 
   private Lease unstamped(long age) {

@@ -127,8 +127,8 @@ class StampsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"b, 5000", "a, 0"})
-  void norDoesALargeBatchOfOtherNames(String changed, int applied) throws IOException {
+  @CsvSource({"b, true", "a, false"})
+  void norDoesALargeBatchOfOtherNames(String changed, boolean saved) throws IOException {
     String stamp = stamp();
     update(DELETE.replace("a.mars", changed + ".mars"));
 
@@ -136,18 +136,41 @@ class StampsTest {
     try (Socket socket = begin(stamp, body.length())) {
       socket.getOutputStream().write(body.getBytes(UTF_8));
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .contains("\"applied\":" + applied);
+          .contains(saved ? "\"applied\":5000" : Stamps.OVERTAKEN);
     }
+    assertThat(hasName()).isEqualTo(saved);
+  }
+
+  @Test
+  void norOneThatIsHeldBrieflyOnItsWayIntoTheLog() throws IOException {
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    island.delays.add(held);
+    try (Socket socket = begin(stamp(), ADD.length())) {
+      socket.getOutputStream().write(ADD.getBytes(UTF_8));
+      updateWhileHeld(held);
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(Stamps.OVERTAKEN);
+    }
+    assertThat(hasName()).isFalse();
+  }
+
+  private void updateWhileHeld(CompletableFuture<Boolean> held) {
+    while (!island.delays.isEmpty()) {
+      pause(10);
+    }
+    update(DELETE);
+    held.complete(true);
   }
 
   /** The close lies behind the unread batches, and the first of them is slow to be saved. */
   @ParameterizedTest
-  @CsvSource({"true, 0", "true, 1500", "false, 0", "false, 1500"})
-  void aLongUploadWithoutAStampUndoesAChangeOnlyIfItsClientIsThere(boolean killed, long slowMs)
+  @CsvSource({"true, 0", "true, 10000", "false, 0", "false, 10000"})
+  void aLongUploadWithoutAStampUndoesAChangeOnlyIfItsClientIsThere(boolean killed, int before)
       throws IOException {
     CompletableFuture<Boolean> firstBatch = new CompletableFuture<>();
     island.delays.add(firstBatch);
-    String body = lines(10_000) + ADD + lines(20_000);
+    String body = lines(before) + ADD + lines(30_000 - before);
     try (Socket socket = begin("", body.length() + (killed ? 1 : 0))) {
       var _ =
           CompletableFuture.runAsync(
@@ -162,12 +185,7 @@ class StampsTest {
                 }
               },
               Thread::startVirtualThread);
-      while (!island.delays.isEmpty()) {
-        pause(10);
-      }
-      update(DELETE);
-      pause(slowMs);
-      firstBatch.complete(true);
+      updateWhileHeld(firstBatch);
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .contains(killed ? "\"error\"" : "\"applied\":30001");

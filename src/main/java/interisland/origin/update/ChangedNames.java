@@ -6,15 +6,17 @@ import interisland.base.store.Store;
 import interisland.dns.Name;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * The names that large requests changed, as one row of hashes for each request, since a row for
- * each name would slow it. The newest row comes first, and only a late change reads any.
+ * Names that were changed, as one row of hashes for each request or log entry. The newest row comes
+ * first, so a change reads only those that are later than its lease.
  *
  * @param prefix of the rows of one generation of {@link LastChanges}
  */
-record BulkChanges(Store store, byte[] prefix) {
-  /** A change that is late by more names than this is refused, so as not to hold up the log. */
+record ChangedNames(Store store, byte[] prefix) {
+  /** Past so many later names all count as changed, so as not to hold up the log. */
   private static final int MOST_NAMES = 250_000;
 
   /**
@@ -31,7 +33,7 @@ record BulkChanges(Store store, byte[] prefix) {
       var _ = Row.read(in);
       row.raw(in.raw(in.remaining()));
     }
-    names.forEach(name -> row.u32(hash(name)));
+    names.forEach(name -> row.u64(name.hash()));
     store.put(key, row.toBytes());
   }
 
@@ -41,10 +43,10 @@ record BulkChanges(Store store, byte[] prefix) {
     }
   }
 
-  /** Whether another's request may have changed one of these names past the lease. */
-  boolean overtake(Lease lease, Collection<Name> names) {
-    int[] wanted = names.stream().mapToInt(BulkChanges::hash).sorted().toArray();
-    boolean[] found = {false};
+  /** Those of these names that another's request may have changed past the lease. */
+  Collection<Name> among(Collection<Name> names, Lease lease) {
+    Set<Long> changed = new HashSet<>();
+    long[] wanted = names.stream().mapToLong(Name::hash).sorted().toArray();
     int[] left = {MOST_NAMES};
     store.scanPrefix(
         prefix,
@@ -52,16 +54,17 @@ record BulkChanges(Store store, byte[] prefix) {
           ByteReader in = new ByteReader(bytes);
           Row row = Row.read(in);
           if (row.sender != lease.sender() && row.mark.isPast(lease)) {
-            while (in.remaining() > 0 && !found[0]) {
-              found[0] = --left[0] < 0 || Arrays.binarySearch(wanted, in.u32()) >= 0;
+            while (in.remaining() > 0 && --left[0] >= 0) {
+              long hash = in.u64();
+              if (Arrays.binarySearch(wanted, hash) >= 0) {
+                changed.add(hash);
+              }
             }
           }
-          return !found[0] && row.latest.isPast(lease);
+          return left[0] >= 0 && row.latest.isPast(lease);
         });
-    return found[0];
-  }
-
-  private static int hash(Name name) {
-    return Long.hashCode(name.hash());
+    return left[0] < 0
+        ? names
+        : names.stream().filter(name -> changed.contains(name.hash())).toList();
   }
 }
