@@ -120,3 +120,25 @@ Nine scripts then showed that each kind of client had its own rule, and each rul
 The two cases that leases left have their own entries: [a client that dies](bugs/killed-client.md), and [a fast clock](bugs/fast-clock-datagram.md).
 
 **What no rule can tell apart.** A call without a stamp that is held up whole, with its handshake or on a reused connection, has the bytes and the timing of a new one.
+
+## First tries
+
+Two holes had one cause: the gateway looked whether its client lived, and the change reached the log later. A stamped call passed a barrier, and then had 2 s of grace. A long upload's close lay behind its unread body.
+
+A lease may now be *tentative*. It then names the last log position at which the client was surely there, and the log refuses it if another has changed one of its names since. The gateway makes sure of the client, and sends the rest again with the usual grace.
+
+| client | surely there at | made sure of by |
+|---|---|---|
+| with a stamp | its last stamp | a newer stamp |
+| a long upload without one | the call's start, or any moment since which 12 MiB have come | reading 12 MiB ahead, or for 5 s |
+| without one, once its whole body has come | no first try, since its close is seen before each step | |
+
+| option | verdict |
+|---|---|
+| No grace for any try | Built earlier. It starved clients that share a name. |
+| Count a slow save as a stall | Built earlier. It refused live uploads, and missed the script. |
+| Ask at the gateway before each batch | Built. It costs a barrier, and misses a change that comes during the save. |
+| Send the client a `100 Continue`, to draw a reset | Not built. It needs no room, but proxies and some clients take it for the reply. |
+| **A strict first try, and a lenient second** | Chosen. A refusal costs one more command, and never reaches a live client. |
+
+A large transaction that is refused so is staged twice.

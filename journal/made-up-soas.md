@@ -28,7 +28,7 @@ With `min-cache-ttl=60`, dnsmasq keeps the SOA against its TTL. It then got 6 of
 
 BIND gives SERVFAIL in place of NXDOMAIN if the forwarded domain itself does not exist. By its rule, it would with a real resolver too.
 
-This is still open (J13). The manual promises the made-up SOA, and an island at 0.7 knows an echo by it. A caching resolver passes on no other part of a denial, so no other sign would arrive. `checks/known/dnsmasq_with_least_ttl_serves_made_up_soa.py` shows the fault.
+A query without DO [now gets the apex's SOA](bugs/dnsmasq_with_least_ttl_serves_made_up_soa.md), which ends that for ordinary hosts.
 
 ## Overrides
 

@@ -12,6 +12,9 @@ Found while [leases](../delayed-changes.md#leases-in-the-log) were designed, and
 
 **Cost.** Each stamped call or batch takes one more barrier in the log. One in a busy place waits for two renewals, so the command now renews every 0.1 s, not 0.4. A client that sends a stamp and never renews it gets 409 there.
 
-**What is left.** A client that dies after its call has passed this test, and whose change is overtaken in the under 2 s before it reaches the log. That takes a stalled gateway, and no delay in the network. The log cannot tell it from a live client's. `LastChangesTest.oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing` is expected to fail.
+**The last look.** A client could still die after its call had passed that test, and be overtaken on the way into the log. So the log now makes the test itself, on [a first try](../delayed-changes.md#first-tries), and the barrier has gone.
 
-**Test.** `StampsTest.norOneThatArrivesWhileItsStampHolds`, `butOneOfOtherNamesNeedsNoRenewal` and `clientsThatChangeOneNameAtOnceAllSucceed`.
+**What is left.** A second try, and an order, still have up to 2 s of grace. To be undone, a change must come after the client's death, while the gateway stalls. For an update, another must also have changed the same name just before.
+No rule can end that. The log cannot ask a client whether it lives, so it must either take some change that follows another, or refuse every change of a name that changes once in a round trip. `LastChangesTest.norDoesItsSecondTry` is expected to fail.
+
+**Test.** `StampsTest.norOneThatArrivesWhileItsStampHolds`, `butOneOfOtherNamesNeedsNoRenewal` and `clientsThatChangeOneNameAtOnceAllSucceed`. Also `norOneThatIsHeldBrieflyOnItsWayIntoTheLog`, `LastChangesTest.oneWhoseClientDiedAfterItsGatewaysLastLookUndoesNothing`, and the story `GivingUp`.

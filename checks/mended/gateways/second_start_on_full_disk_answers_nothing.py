@@ -19,5 +19,4 @@ for round in range(4):
     sh(f"cat /dev/zero >earth/data/earth-1/ballast{round}")
     node = start("earth", EARTH, 20)
     answered.append(bool(node.up and ask(EARTH, "www.earth.").answer))
-    print(sh("ls -l earth/data/earth-1/reserve; df -k earth/data/earth-1 | tail -1"))
 verdict(all(answered), f"the starts answered: {answered}")

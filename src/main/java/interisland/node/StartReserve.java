@@ -45,7 +45,7 @@ final class StartReserve {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("reserve").daemon().factory());
   private Future<?> looking = CompletableFuture.completedFuture(true);
   private long polls;
-  private volatile boolean started;
+  private boolean started;
 
   StartReserve(Disk disk) {
     this.disk = disk;
@@ -67,22 +67,19 @@ final class StartReserve {
    * @param hasStarted whether the start is over, and needs no more of the room that it was given
    */
   void poll(boolean hasStarted) {
-    if (hasStarted != started) {
+    if (looking.isDone() && (polls++ % POLLS_A_LOOK == 0 || hasStarted != started)) {
       started = hasStarted;
-      polls = 0;
-    }
-    if (polls++ % POLLS_A_LOOK == 0 && looking.isDone()) {
-      looking = CompletableFuture.runAsync(this::look, looker);
+      looking = CompletableFuture.runAsync(() -> look(hasStarted), looker);
     }
   }
 
-  void look() {
+  void look(boolean hasStarted) {
     try {
       long needed = needed();
       long held = file.toFile().length();
       long room = held + disk.freeBytes();
       // What a start has left over would go to whatever filled the disk.
-      long least = started ? Math.min(MARGIN_BYTES, room - RUNNING_BYTES) : 0;
+      long least = hasStarted ? Math.min(MARGIN_BYTES, room - RUNNING_BYTES) : 0;
       long wanted = Math.max(least, Math.min(needed, room - SPARE_BYTES));
       if (wanted > held) {
         Allocation.grow(file, wanted + STEP_BYTES);

@@ -3,6 +3,7 @@ package interisland.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import interisland.base.store.Disk;
 import interisland.base.store.Folders;
 import interisland.base.store.Keyspace;
 import interisland.base.store.RocksDisk;
@@ -13,6 +14,8 @@ import interisland.cluster.member.ChainMachine;
 import interisland.cluster.member.Founding;
 import interisland.tools.lab.Shell;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +42,26 @@ class StartReserveTest {
   }
 
   @Test
+  void aStartOnAFullDiskKeepsWhatItLeftOverForTheNext() {
+    try (RocksDisk disk = new RocksDisk(folder)) {
+      Founding.found(disk, List.of(new Member("a", "a:1")), ChainMachine.first(""));
+      InvocationHandler nearlyFull =
+          (_, method, arguments) ->
+              method.getName().equals("freeBytes") ? 3L << 20 : method.invoke(disk, arguments);
+      var reserve =
+          new StartReserve(
+              (Disk)
+                  Proxy.newProxyInstance(
+                      Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, nearlyFull));
+
+      reserve.look(false);
+      assertThat(folder.resolve("reserve")).doesNotExist();
+      reserve.look(true);
+      assertThat(folder.resolve("reserve").toFile().length()).isBetween(2L << 20, 5L << 19);
+    }
+  }
+
+  @Test
   void theReserveCoversTheHistorySinceTheCheckpointAndIsThenGivenBack() {
     try (RocksDisk disk = new RocksDisk(folder)) {
       Founding.found(disk, List.of(new Member("a", "a:1")), ChainMachine.first(""));
@@ -49,12 +72,12 @@ class StartReserveTest {
         for (int row = 0; row < 80; row++) {
           store.put(new byte[] {1, (byte) Keyspace.FILED, (byte) row}, value);
         }
-        new StartReserve(disk).look();
+        new StartReserve(disk).look(false);
         assertThat(folder.resolve("reserve").toFile().length()).isGreaterThan(80 << 20);
 
         store.saveTo(
             Folders.create(folder.resolve("checkpoints/" + "1".repeat(19))).resolve("store"));
-        new StartReserve(disk).look();
+        new StartReserve(disk).look(false);
         assertThat(folder.resolve("reserve").toFile().length()).isBetween(3L << 20, 5L << 20);
       }
     }
