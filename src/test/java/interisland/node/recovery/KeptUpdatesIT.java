@@ -496,7 +496,7 @@ class KeptUpdatesIT {
               lab.command(
                       "zone",
                       "load",
-                      edited(drill, moved.replaceFirst("alpha.*", ""), 8, "delta"),
+                      edited(drill, first, 8, "barn"),
                       "--base",
                       printedBase)
                   .err())
