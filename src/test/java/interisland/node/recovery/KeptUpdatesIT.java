@@ -493,12 +493,7 @@ class KeptUpdatesIT {
       assertThat(lab.command("zone", "load", edited(drill, moved, 8, "barn")).err())
           .contains("the file was exported at serial", "since then");
       assertThat(
-              lab.command(
-                      "zone",
-                      "load",
-                      edited(drill, first, 8, "barn"),
-                      "--base",
-                      printedBase)
+              lab.command("zone", "load", edited(drill, first, 8, "barn"), "--base", printedBase)
                   .err())
           .contains("barn.farm.earth.", "may never have had");
     }
