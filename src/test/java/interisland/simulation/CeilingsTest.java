@@ -52,6 +52,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 import tools.jackson.dataformat.cbor.CBORMapper;
@@ -112,8 +113,8 @@ class CeilingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneWhoseClockIsSlowUntilTheResume(boolean slowAtStart) {
+  @CsvSource({"false, 3600000", "true, 3600000", "false, 120000", "true, 120000"})
+  void soDoesOneWhoseClockIsSlowUntilTheResume(boolean slowAtStart, long slowMs) {
     Name outside = Name.of("outside.earth.");
     Name added = Name.of("added.earth.");
     order(
@@ -127,8 +128,8 @@ class CeilingsTest {
     Map<Name, Integer> shown =
         Stream.of(EARTH, outside, added, Overrides.APEX).collect(toMap(apex -> apex, this::serial));
 
-    earth.machines().forEach(machine -> machine.clockErrorMs = slowAtStart ? -World.HOUR : 0);
-    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), World.HOUR);
+    earth.machines().forEach(machine -> machine.clockErrorMs = slowAtStart ? -slowMs : 0);
+    earth.restoreClosed(backup, earth.machines(), 0, Map.of(), slowMs);
     world.run(10_000);
     earth.machines().forEach(machine -> machine.clockErrorMs = 0);
     world.run(2000);
