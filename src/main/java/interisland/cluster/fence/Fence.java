@@ -318,6 +318,19 @@ public final class Fence implements Views {
     return register.mayAnswer() && !register.catchingUp();
   }
 
+  /**
+   * Whether some node builds views more slowly than another, and would catch up if the log took
+   * less. Work that no client waits for should then yield.
+   */
+  public boolean isAnyTrailing() {
+    return register.isAnyTrailing();
+  }
+
+  /** From now on these peers, and no others, hold up neither updates nor bulk work. */
+  public void excuse(List<Member> members) {
+    register.excuse(members);
+  }
+
   /** Whether a peer replies to this node's datagrams. */
   public boolean hears(Member member) {
     return register.peers().stream()
@@ -403,6 +416,7 @@ public final class Fence implements Views {
     long offered = Objects.requireNonNull(register.offer()).view().position();
     for (FencePeer peer : register.peers()) {
       if (offered == offeredBefore && peer.responsive() && peer.built <= offered) {
+        peer.reminded();
         ping(peer);
       }
     }

@@ -18,12 +18,18 @@ final class FencePeer {
 
   private static final int BEATS_A_PING = 2;
 
+  /** Together these outlast a pause of the peer's collector. */
+  private static final int MAX_REMINDERS = 10;
+
   final Member member;
   final long id;
   final long folderKey;
 
   /** The newest position that the peer has said it built. Written under the register's lock. */
   volatile long built;
+
+  /** When that last rose. The register's lock guards it. */
+  long builtAt;
 
   /** False while the peer's last message says that it has started again, and has only a floor. */
   volatile boolean hasView = true;
@@ -38,6 +44,9 @@ final class FencePeer {
   private volatile long answeredBeat;
 
   private final AtomicInteger quietBeats = new AtomicInteger();
+
+  /** The pings, for an offer that waits for the peer, which it has had since its last reply. */
+  private final AtomicInteger reminders = new AtomicInteger();
 
   private final Function<Member, String> addresses;
 
@@ -73,6 +82,18 @@ final class FencePeer {
     if (quietBeats.get() != 0) {
       quietBeats.set(0);
     }
+    if (reminders.get() != 0) {
+      reminders.set(0);
+    }
+  }
+
+  void reminded() {
+    reminders.incrementAndGet();
+  }
+
+  /** Whether a peer that is waited for is busy, and has not just died or been paused. */
+  boolean isPrompt() {
+    return reminders.get() < MAX_REMINDERS;
   }
 
   /** The peer is pinged in these beats even if it has just replied to a round. */

@@ -17,6 +17,7 @@ final class Overdue {
 
   void add(long reached, long now) {
     recent.add(new Stamp(reached, now));
+    var _ = at(now);
   }
 
   long at(long now) {

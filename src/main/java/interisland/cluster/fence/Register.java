@@ -29,15 +29,6 @@ import org.jspecify.annotations.Nullable;
  * yet to build such a view. Which view is offered is otherwise a matter of speed, not of safety.
  */
 final class Register {
-  /** How far a peer may lag in building views before the others go on without it. */
-  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  /**
-   * How far a peer may lag while no read awaits a later view. A node that is left behind serves
-   * nobody, and is left behind when the island is busiest.
-   */
-  private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   /** How long the floor may be above the newest view before queries go to a peer. */
   private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -66,8 +57,7 @@ final class Register {
   private final LongSupplier clock;
   private final Runnable moved;
   private final NavigableMap<Long, View> views = new TreeMap<>();
-  private final Overdue overdue = new Overdue(PATIENCE_NANOS);
-  private final Overdue longOverdue = new Overdue(LONG_PATIENCE_NANOS);
+  private final Patience patience = new Patience();
   private final Deque<Change> unsealed = new ArrayDeque<>();
   private List<List<Member>> offeredEarlier = List.of();
   private long lastChange;
@@ -128,8 +118,7 @@ final class Register {
     }
     latest = view;
     views.put(view.position(), view);
-    overdue.add(view.position(), clock.getAsLong());
-    longOverdue.add(view.position(), clock.getAsLong());
+    patience.built(view.position(), clock.getAsLong());
     if (views.size() > MAX_VIEWS) {
       views.pollFirstEntry();
     }
@@ -332,6 +321,8 @@ final class Register {
         if (message.built() > peer.built) {
           synchronized (this) {
             peer.built = Math.max(peer.built, message.built());
+            peer.builtAt = clock.getAsLong();
+            patience.reached(peer.built, peer.builtAt);
             reconsider();
           }
         }
@@ -384,7 +375,6 @@ final class Register {
 
   /** The highest position built by a majority, and by every peer that is worth waiting for. */
   private long builtWidely(long now) {
-    long due = Math.max(longOverdue.at(now), Math.min(overdue.at(now), awaited));
     List<Member> voters = latest().voters();
     long[] positions = new long[voters.size()];
     long slowest = built();
@@ -394,7 +384,7 @@ final class Register {
       } else {
         FencePeer peer = peer(voters.get(i));
         positions[i] = peer.built;
-        if (peer.takesQueries() && peer.built >= due) {
+        if (patience.waitsFor(peer, awaited, now)) {
           slowest = Math.min(slowest, peer.built);
         }
       }
@@ -403,6 +393,15 @@ final class Register {
     return positions.length == 0
         ? slowest
         : Math.min(slowest, positions[(positions.length - 1) / 2]);
+  }
+
+  synchronized void excuse(List<Member> members) {
+    patience.excuse(members);
+  }
+
+  /** See {@link Fence#isAnyTrailing}. */
+  synchronized boolean isAnyTrailing() {
+    return offer != null && patience.isAnyTrailing(built(), peers, clock.getAsLong());
   }
 
   private static boolean isVoter(View view, FencePeer peer) {

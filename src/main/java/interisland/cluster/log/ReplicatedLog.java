@@ -56,9 +56,14 @@ public interface ReplicatedLog {
   default void passLeadTo(Member follower) {}
 
   /**
-   * On the leader: whether a majority has applied nearly all that it has. The log does not wait for
-   * that, and a node that is far behind can serve nothing, so long work should.
+   * Whether some member, which may be this one, applies entries more slowly than they come. The log
+   * does not wait for it, and a node that is far behind can serve little, so bulk work should.
    */
+  default boolean isAnyTrailing() {
+    return false;
+  }
+
+  /** On the leader: whether a majority has applied nearly all that it has, and nobody trails. */
   default boolean majorityKeepsUp() {
     return true;
   }

@@ -259,6 +259,11 @@ public final class ClusterNode implements ReplicatedLog {
   }
 
   @Override
+  public boolean isAnyTrailing() {
+    return started().isAnyTrailing();
+  }
+
+  @Override
   public boolean isInDoubt(Keyspace rows) {
     Participant part = participant;
     return part != null && part.dissent().covers(rows);

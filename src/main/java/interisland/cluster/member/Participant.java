@@ -261,7 +261,11 @@ final class Participant
   }
 
   boolean majorityKeepsUp() {
-    return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
+    return appliedByMajority >= applier.applied() - LEAD_ENTRIES && !isAnyTrailing();
+  }
+
+  boolean isAnyTrailing() {
+    return readers.isAnyTrailing();
   }
 
   List<Member> readyPeers() {
@@ -877,6 +881,7 @@ final class Participant
         applier.applied(),
         ReplicatedMachine.NEWEST_FORMAT);
     readyPeers = standing.status().voters().stream().filter(peers::hasReturned).toList();
+    readers.excuse(standing.status().voters().stream().filter(peers::standsAside).toList());
     if (standing.isUnlisted()) {
       readers.strand();
     }

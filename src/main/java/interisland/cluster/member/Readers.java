@@ -4,6 +4,7 @@ import interisland.cluster.log.Floor;
 import interisland.cluster.log.Incarnation;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
+import java.util.List;
 import java.util.Optional;
 
 /** What a node's log tells and asks the read fence. Calls come on the state loop unless noted. */
@@ -22,6 +23,14 @@ public interface Readers {
    * a leader whom it cannot hear or reach. It also comes while the island does not list this node.
    */
   default void strand() {}
+
+  /** On any thread: whether some member is slower than the log, and would gain by a pause in it. */
+  default boolean isAnyTrailing() {
+    return false;
+  }
+
+  /** On the raft loop: these peers stand aside, so nothing need wait for them. */
+  default void excuse(List<Member> members) {}
 
   /** On any thread: whether every other voter answers the fence's pings. */
   default boolean reachesAll() {

@@ -461,6 +461,12 @@ public final class Peers {
         && !hello.leaving();
   }
 
+  /** Whether a peer last said that hosts and the lead should go elsewhere. */
+  public boolean standsAside(Member member) {
+    Hello hello = current(member);
+    return hello != null && hello.leaving();
+  }
+
   /** The latest committed voters, which a node outside the log learns only from greetings. */
   public List<Member> newestVoters(long ownCommitted, List<Member> ownVoters) {
     return running().values().stream()

@@ -7,6 +7,7 @@ import interisland.cluster.log.Member;
 import interisland.cluster.log.Showable;
 import interisland.cluster.member.Readers;
 import interisland.cluster.state.IslandState;
+import java.util.List;
 import java.util.Optional;
 
 /** Joins a gateway's log to its read fence. */
@@ -34,6 +35,16 @@ record FencedReaders(Fence fence, IslandState state) implements Readers {
   @Override
   public boolean answersKnock(String address, long number) {
     return fence.answersKnock(address, number);
+  }
+
+  @Override
+  public boolean isAnyTrailing() {
+    return fence.isAnyTrailing();
+  }
+
+  @Override
+  public void excuse(List<Member> members) {
+    fence.excuse(members);
   }
 
   @Override

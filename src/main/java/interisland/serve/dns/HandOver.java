@@ -5,16 +5,12 @@ import interisland.base.udp.UdpSocket;
 import interisland.cluster.fence.PassedQuery;
 import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
-import interisland.zone.lookup.Responder;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Passes one worker's lookups to a peer while this node is behind. A node that is short of CPU is
  * both behind and slow to pass queries on, so they are counted.
- *
- * <p>A miss keeps its place until its ticket comes, so a flood of them would leave none for names
- * that are held. Those that this node's older view misses therefore have a room of their own.
  */
 final class HandOver {
   /** A host with more misses than these on their way is flooding, and none of them may wait. */
@@ -24,13 +20,12 @@ final class HandOver {
   private final UdpSocket socket;
   private final PassingRoom lookupRoom = new PassingRoom();
   private final PassingRoom missRoom = new PassingRoom();
-
-  /** Its replies are never sent. */
-  private final Responder guesser = new Responder();
+  private final MissGuesser guesser;
 
   HandOver(RequestDispatcher answerer, UdpSocket socket) {
     this.answerer = answerer;
     this.socket = socket;
+    guesser = new MissGuesser(answerer.fence, answerer.clock);
   }
 
   /**
@@ -41,8 +36,6 @@ final class HandOver {
    */
   int pass(DatagramBatch batch, Query[] queries, int[] slots, int count) {
     boolean catchingUp = !answerer.fence.mayAnswer();
-    boolean hasView = !answerer.fence.passesAll();
-    long now = answerer.clock.now();
     long began = System.nanoTime();
     Runnable lookupBack = () -> lookupRoom.giveBack(System.nanoTime() - began);
     List<PassedQuery> lookups = new ArrayList<>();
@@ -51,7 +44,7 @@ final class HandOver {
     for (int i = 0; i < count; i++) {
       int slot = slots[i];
       Query query = queries[i];
-      if (hasView && misses(query, now)) {
+      if (guesser.misses(query)) {
         Host host = new Host(batch.senderHigh(slot), batch.senderLow(slot));
         if (missRoom.takeFor(host, catchingUp)) {
           Runnable back = () -> missRoom.giveBack(host, System.nanoTime() - began);
@@ -71,11 +64,6 @@ final class HandOver {
     }
     answerer.fence.pass(lookups, misses);
     return left;
-  }
-
-  private boolean misses(Query query, long now) {
-    return guesser.respondQuickly(answerer.fence.latest().zones(), query, now)
-        == Responder.Outcome.MISS;
   }
 
   private PassedQuery wrap(

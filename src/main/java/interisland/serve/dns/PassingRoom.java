@@ -1,8 +1,6 @@
 package interisland.serve.dns;
 
 import interisland.ticket.Host;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * How many of one worker's lookups may be on their way through a peer. Any thread may call.
@@ -18,34 +16,32 @@ final class PassingRoom {
   /** A few slow answers say nothing of the way, since a miss awaits its ticket. */
   private static final int PROMPT_FOR_EACH_SLOW = 4;
 
-  private final Map<Host, Integer> byHost = new HashMap<>();
+  private final SharedRoom hosts = new SharedRoom(MOST);
   private int outstanding;
   private int window = 2 * LEAST;
 
   /** Takes room for up to so many lookups, and returns for how many. */
   synchronized int take(int wanted, boolean catchingUp) {
-    int taken = Math.clamp((catchingUp ? window : MOST) - outstanding, 0, wanted);
+    int taken = Math.clamp(size(catchingUp) - outstanding, 0, wanted);
     outstanding += taken;
     return taken;
   }
 
-  /**
-   * Takes a place for a host that has fewer than are still free, so that no host takes them all.
-   */
+  /** Takes a place out of a host's share. */
   synchronized boolean takeFor(Host host, boolean catchingUp) {
-    if (placesOf(host) >= MOST - outstanding || take(1, catchingUp) == 0) {
-      return false;
-    }
-    byHost.merge(host, 1, Integer::sum);
-    return true;
+    return outstanding < size(catchingUp) && hosts.take(host, 1) && take(1, catchingUp) == 1;
   }
 
-  synchronized int placesOf(Host host) {
-    return byHost.getOrDefault(host, 0);
+  private int size(boolean catchingUp) {
+    return catchingUp ? window : MOST;
+  }
+
+  int placesOf(Host host) {
+    return hosts.placesOf(host);
   }
 
   synchronized void giveBack(Host host, long nanos) {
-    byHost.computeIfPresent(host, (_, places) -> places == 1 ? null : places - 1);
+    hosts.giveBack(host, 1);
     giveBack(nanos);
   }
 

@@ -40,6 +40,7 @@ public final class RequestDispatcher {
   private final ReplyStyle style = new ReplyStyle();
   private final QueryLog queryLog = new QueryLog();
   private final QueryProcessor respondent;
+  private final MissGuesser guesser;
 
   /** {@code used} hears the hash of each name that is answered from a partial replica. */
   public RequestDispatcher(
@@ -58,6 +59,7 @@ public final class RequestDispatcher {
     this.used = used;
     this.searchLists = new SearchLists(loop::nanos);
     this.respondent = newRespondent();
+    this.guesser = new MissGuesser(fence, clock);
     this.misses = new Misses(desk, counters, fence, clock, loop, searchLists, newRespondent());
     this.costly =
         new CostlyLookups(
@@ -163,7 +165,12 @@ public final class RequestDispatcher {
   private CompletableFuture<byte[]> pass(
       byte[] message, Query query, SignedRequests.Replies replies) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    fence.pass(List.of(forwarding.wrap(message, query, replies.client(), answer::complete)));
+    var passed = List.of(forwarding.wrap(message, query, replies.client(), answer::complete));
+    if (guesser.misses(query)) {
+      fence.pass(List.of(), passed);
+    } else {
+      fence.pass(passed, List.of());
+    }
     return answer.thenCompose(
         reply ->
             reply.length == 0 && replies.overTcp()

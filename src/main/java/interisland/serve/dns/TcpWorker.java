@@ -5,6 +5,7 @@ import interisland.cluster.fence.FencePort;
 import interisland.cluster.fence.Rounds;
 import interisland.cluster.state.View;
 import interisland.serve.dnstap.QueryLog;
+import interisland.ticket.Host;
 import interisland.zone.lookup.Query;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,9 @@ final class TcpWorker implements AutoCloseable {
   private final Queue<TcpConnection> due = new ConcurrentLinkedQueue<>();
   private final ByteBuffer floor = ByteBuffer.allocate(MAX_FLOOR_BYTES);
   private final Query query = new Query();
-  private final Semaphore handedOver = new Semaphore(MAX_HANDED_OVER);
+  private final SharedRoom lookupRoom = new SharedRoom(MAX_HANDED_OVER);
+  private final SharedRoom missRoom = new SharedRoom(PassingRoom.MOST);
+  private final MissGuesser guesser;
 
   /** A connection stands here once for each request, which it keeps until its turn. */
   private List<TcpConnection> gathered = new ArrayList<>();
@@ -61,6 +63,7 @@ final class TcpWorker implements AutoCloseable {
   TcpWorker(int place, RequestDispatcher answerer, FencePort port, boolean tls) throws IOException {
     this.answerer = answerer;
     this.respondent = answerer.newRespondent();
+    this.guesser = new MissGuesser(answerer.fence, answerer.clock);
     this.probes = port.openProbeChannel();
     probes.register(selector, SelectionKey.OP_READ);
     this.lobby = new PendingBatches<>(answerer.fence, port.from(probes), this::finish);
@@ -169,12 +172,16 @@ final class TcpWorker implements AutoCloseable {
       respondent.prohibited(query);
       return connection.send(respondent.take());
     }
-    int weight = TcpConnection.weight(message);
-    if (behind && handedOver.tryAcquire(weight)) {
-      return answerer
-          .answer(message, connection.client(), true)
-          .whenComplete((_, _) -> handedOver.release(weight))
-          .thenCompose(connection::send);
+    if (behind) {
+      SharedRoom room = guesser.misses(query) ? missRoom : lookupRoom;
+      Host host = Host.of(connection.client());
+      int weight = TcpConnection.weight(message);
+      if (room.take(host, weight)) {
+        return answerer
+            .answer(message, connection.client(), true)
+            .whenComplete((_, _) -> room.giveBack(host, weight))
+            .thenCompose(connection::send);
+      }
     }
     CompletableFuture<byte[]> reply =
         answerer.respond(query, connection.client(), view, respondent);

@@ -4,6 +4,7 @@ import interisland.ticket.Host;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Counts the misses that await their tickets, and has room for only as many as would get theirs in
@@ -23,11 +24,18 @@ final class WaitingMisses {
   /** So many refusals in a stretch are sent by UDP. Each costs about a fifth of a ticket. */
   static final int TOLD = 500;
 
+  /** Past those, so many go to each address, so only one that floods is left without a reply. */
+  static final int TOLD_EACH = 16;
+
   /** Addresses share these by hash. Few share one with a flood, and they are refused with it. */
   private static final int SLOTS = 1 << 14;
 
   // A lookup worker takes no lock that the ticket loop holds, or all its lookups could wait for it.
   private final AtomicIntegerArray byAddress = new AtomicIntegerArray(SLOTS);
+
+  /** Each is its stretch times {@link #TOLD_EACH}, plus the refusals that were sent in it. */
+  private final AtomicLongArray told = new AtomicLongArray(SLOTS);
+
   private final AtomicInteger addresses = new AtomicInteger();
   private final long salt;
   private final AtomicInteger waiting = new AtomicInteger();
@@ -57,8 +65,18 @@ final class WaitingMisses {
    * Counts a datagram for which there was no room, and says whether to tell its host. Telling them
    * all would take the processor from the tickets.
    */
-  boolean isWorthRefusing() {
-    return refusedNow.get() < TOLD && refusedNow.incrementAndGet() <= TOLD;
+  boolean isWorthRefusing(Host client) {
+    if (refusedNow.get() < TOLD && refusedNow.incrementAndGet() <= TOLD) {
+      return true;
+    }
+    int slot = slot(client);
+    long none = stretch.get() * TOLD_EACH;
+    long sent = told.get(slot) - none;
+    if (sent == TOLD_EACH) {
+      return false;
+    }
+    told.set(slot, none + 1 + (sent > 0 && sent < TOLD_EACH ? sent : 0));
+    return true;
   }
 
   void began(Host client) {

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -119,13 +120,78 @@ class FenceTest {
   }
 
   @Test
-  void anUpdateWaitsOnlyAMomentForAStalledPeer() {
+  void aStalledPeerHoldsUpOneUpdateForUnderASecond() {
+    island.node("b").applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(700);
+    assertThat(shown).isNotDone();
+    within(100, shown).join();
+    within(2, island.node("a").fence.readAtLeast(island.commit())).join();
+  }
+
+  @Test
+  void anUpdateWaitsOnlyAMomentForAPeerThatStandsAside() {
     island.node("b").applyMicros = 10_000_000;
+    island.node("a").fence.excuse(List.of(new Member("b", "b")));
     island.scheduler.runFor(5);
     CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
     island.scheduler.runFor(15);
     assertThat(shown).isNotDone();
     within(25, shown).join();
+  }
+
+  @Test
+  void aPauseOfItsCollectorDoesNotLeaveAPeerBehind() {
+    island.node("b").host.pause();
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(80);
+    assertThat(shown).isNotDone();
+    island.node("b").host.resume();
+    within(2, shown).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40, 150})
+  void bulkWorkThatYieldsGoesAtTheSlowestPaceAndUpdatesLeaveNobodyBehind(int msAnEntry) {
+    Fence a = island.node("a").fence;
+    Fence b = island.node("b").fence;
+    island.node("b").applyMicros = 1000 * msAnEntry;
+    island.node("b").fetchesCheckpoints = false;
+    CompletableFuture<View> update = a.read();
+    for (int ms = 0; ms < 20_000; ms += 10) {
+      if (ms % 1000 == 0) {
+        assertThat(update).isCompleted();
+        update = a.readAtLeast(island.commit());
+      } else if (ms % (msAnEntry / 15 * 10) == 0 && !a.isAnyTrailing()) {
+        island.commit();
+      }
+      CompletableFuture<Optional<View>> lookup = b.readPromptly();
+      island.scheduler.runFor(10);
+      assertThat(lookup.getNow(Optional.empty())).as("b's own view at %d ms", ms).isPresent();
+    }
+    assertThat(island.log.size()).isGreaterThan(17_000 / msAnEntry);
+  }
+
+  @Test
+  void aNodeKnowsThatItTrailsItself() {
+    outrunB(1000);
+    assertThat(island.node("b").fence.isAnyTrailing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dead", "stalled", "aside"})
+  void bulkWorkDoesNotYieldToAPeerThatItCannotHelp(String fault) {
+    Fence a = island.node("a").fence;
+    outrunB(1000);
+    assertThat(a.isAnyTrailing()).isTrue();
+    switch (fault) {
+      case "dead" -> island.node("b").host.kill();
+      case "stalled" -> island.node("b").applyMicros = 100_000_000;
+      default -> a.excuse(List.of(new Member("b", "b")));
+    }
+    assertThat(island.scheduler.runUntil(() -> !a.isAnyTrailing(), 1600)).isTrue();
+    assertThat(island.node("b").fence.latest().position()).isLessThan(a.latest().position());
   }
 
   /** Commits every 10 ms for so long, while b needs about 20 ms for each. */

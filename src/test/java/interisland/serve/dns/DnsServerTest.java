@@ -138,6 +138,41 @@ class DnsServerTest {
   }
 
   @Test
+  void missesOverTcpLeaveRoomForLookupsAtANodeThatIsBehind() throws Exception {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    try (SocketIsland island = new SocketIsland(3)) {
+      View view = island.next();
+      island.nodes.subList(1, 3).forEach(node -> node.fence.publish(view));
+      island.nodes.subList(1, 3).forEach(node -> node.fence.readAtLeast(view.position()).join());
+      SocketIsland.Node behind = island.nodes.getFirst();
+      assertThat(serial(overTcp(behind.address(), SOA))).isEqualTo(2);
+      behind.loop.execute(resumed::join);
+      List<Socket> flood = new ArrayList<>();
+      try (Socket other = DnsClient.tcp(behind.address())) {
+        while (flood.size() < 4) {
+          flood.add(DnsClient.tcp(behind.address()));
+          for (int i = 0; i < 200; i++) {
+            send(flood.getLast(), MISS);
+          }
+        }
+        // At most two workers each keep half a room of them. The rest are refused at once.
+        while (behind.answerer.counters().get(Counters.Event.NOT_CURRENT)
+            < 800 - PassingRoom.MOST) {
+          Thread.sleep(1);
+        }
+        send(other, SOA);
+        resumed.complete(true);
+        assertThat(serial(receive(other))).isEqualTo(2);
+      } finally {
+        resumed.complete(true);
+        for (Socket socket : flood) {
+          socket.close();
+        }
+      }
+    }
+  }
+
+  @Test
   void twoOfThreeAnswerAndOneAloneRefuses() throws Exception {
     try (SocketIsland island = new SocketIsland(3)) {
       InetSocketAddress first = island.nodes.getFirst().address();

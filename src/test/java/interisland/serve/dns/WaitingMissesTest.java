@@ -27,14 +27,28 @@ class WaitingMissesTest {
     return taken;
   }
 
+  private boolean isTold(int address, long now) {
+    return !offer(address, now) && waiting.isWorthRefusing(new Host(0, address));
+  }
+
   @Test
-  void onlyTheFirstRefusalsOfEachStretchAreTold() {
+  void onlyTheFirstRefusalsOfEachStretchAreToldToAnAddressThatFloods() {
     for (int stretch = 0; stretch < 3; stretch++) {
       int told = 0;
       for (int i = 0; i < 2 * WaitingMisses.BURST; i++) {
-        told += !offer(1, stretch * WaitingMisses.WAIT_NANOS) && waiting.isWorthRefusing() ? 1 : 0;
+        told += isTold(1, stretch * WaitingMisses.WAIT_NANOS) ? 1 : 0;
       }
-      assertThat(told).isEqualTo(WaitingMisses.TOLD);
+      assertThat(told).isEqualTo(WaitingMisses.TOLD + WaitingMisses.TOLD_EACH);
+    }
+  }
+
+  @Test
+  void inAnOverloadByManyHostsEachThatMissesSeldomHasAReply() {
+    for (int stretch = 0; stretch < 3; stretch++) {
+      long now = stretch * WaitingMisses.WAIT_NANOS;
+      for (int address = 0; address < 30_000; address++) {
+        assertThat(offer(address, now) || isTold(address, now)).isTrue();
+      }
     }
   }
 

@@ -1,0 +1,73 @@
+package interisland.cluster.fence;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import interisland.cluster.log.Member;
+import java.util.List;
+
+/**
+ * How long the island waits for a node that trails in building views. One that is left behind can
+ * pass on only a small part of a peak's lookups, so updates wait for it, and bulk work goes at its
+ * pace. Nothing here bears on safety. The register's lock guards it. See
+ * journal/pace-of-the-slowest.md.
+ */
+final class Patience {
+  /** Bulk work yields to a node that lacks a view which another has had for so long. */
+  private final Overdue pace = new Overdue(MILLISECONDS.toNanos(250));
+
+  /** How far a peer may lag while a client awaits a view, if it is silent or stands aside. */
+  private final Overdue brief = new Overdue(MILLISECONDS.toNanos(20));
+
+  /** How far any other may lag then. An update still ends within a second if its disk hangs. */
+  private final Overdue usual = new Overdue(MILLISECONDS.toNanos(750));
+
+  /** How far a peer may lag while no client awaits a later view. */
+  private final Overdue longest = new Overdue(MILLISECONDS.toNanos(3000));
+
+  /** A peer that has built nothing for so long lacks something else than time. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
+
+  private List<Member> aside = List.of();
+  private long furthest;
+
+  /** This node has built a view. */
+  void built(long position, long now) {
+    brief.add(position, now);
+    usual.add(position, now);
+    longest.add(position, now);
+    reached(position, now);
+  }
+
+  /** Some node has. */
+  void reached(long position, long now) {
+    if (position > furthest) {
+      furthest = position;
+      pace.add(position, now);
+    }
+  }
+
+  /** These peers have asked that hosts go elsewhere. */
+  void excuse(List<Member> members) {
+    aside = members;
+  }
+
+  /** Whether the offer stays at a peer's newest view, while clients await up to a position. */
+  boolean waitsFor(FencePeer peer, long awaited, long now) {
+    Overdue allowed = peer.isPrompt() && !aside.contains(peer.member) ? usual : brief;
+    return peer.takesQueries()
+        && peer.built >= Math.max(longest.at(now), Math.min(allowed.at(now), awaited));
+  }
+
+  /** Whether this node, or a peer that would catch up if it had less to do, trails another. */
+  boolean isAnyTrailing(long ownBuilt, List<FencePeer> peers, long now) {
+    long due = pace.at(now);
+    return ownBuilt < due
+        || peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.built < due
+                        && peer.takesQueries()
+                        && now - peer.builtAt < STALLED_NANOS
+                        && !aside.contains(peer.member));
+  }
+}
