@@ -77,6 +77,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private final LogIssuer log;
   private final AnswerRoom answerRoom;
   private final Gathering gathering;
+  private final TicketPace pace;
   private long rounds;
   private long pausedAt;
   private @Nullable Host lastHost;
@@ -96,6 +97,7 @@ public final class BatchingIssuer implements TicketIssuer {
     log = new LogIssuer(tickets, journal, this::leave);
     answerRoom = new AnswerRoom(tickets, loop);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
+    pace = new TicketPace(journal, () -> replica.log().isAnyTrailing(), loop.nanos());
     pausedAt = loop.nanos();
     sharedAt = pausedAt;
     journal.beforeSyncing(this::join);
@@ -191,7 +193,8 @@ public final class BatchingIssuer implements TicketIssuer {
     // One address would otherwise take all of the processors that the others' misses need.
     boolean goesOn =
         turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
-    pause(goesOn ? 0 : joined ? behindPeer(pauseMs) : pauseMs);
+    pauseMs = pace.isHolding() ? MAX_PAUSE_MS : goesOn ? 0 : pauseMs;
+    pause(joined ? behindPeer(pauseMs) : pauseMs);
     return true;
   }
 
@@ -228,7 +231,8 @@ public final class BatchingIssuer implements TicketIssuer {
     void takeMisses() {
       List<Miss> misses = new ArrayList<>();
       List<byte[]> fingerprints = new ArrayList<>();
-      int most = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
+      int size = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
+      int most = pace.take(Math.min(size, turns.size()), loop.nanos());
       while (misses.size() < most && turns.hasNext()) {
         misses.add(turns.take());
         fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));

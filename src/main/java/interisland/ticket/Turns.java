@@ -34,6 +34,7 @@ final class Turns<V> {
   private final Map<Host, Lane> lanes = new HashMap<>();
 
   private final Deque<Lane> line = new ArrayDeque<>();
+  private int size;
 
   /** The salt is for {@link Host#hash}. */
   Turns(int maxTaken, long salt) {
@@ -44,11 +45,16 @@ final class Turns<V> {
   void add(Host host, V item) {
     Lane lane = lanes.computeIfAbsent(host, Lane::new);
     lane.items.add(item);
+    size++;
     lane.joinLine();
   }
 
   boolean hasNext() {
     return !line.isEmpty();
+  }
+
+  int size() {
+    return size;
   }
 
   /** How many hosts could be served now. */
@@ -59,6 +65,7 @@ final class Turns<V> {
   V take() {
     Lane lane = line.remove();
     V item = lane.items.remove();
+    size--;
     taken.add(lane.host, 1);
     lane.inLine = false;
     if (lane.items.isEmpty()) {

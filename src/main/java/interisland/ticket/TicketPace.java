@@ -1,0 +1,48 @@
+package interisland.ticket;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Holds a flood of new tickets to the pace at which every gateway folds them. Issuing is far quicker
+ * than folding, and folds that pile up leave the slowest gateway behind. Ordinary traffic never
+ * waits for a fold. The ticket loop owns it. See journal/pace-of-the-slowest.md.
+ */
+final class TicketPace {
+  /** The island may always issue so many in a second, in equal shares by issuer. */
+  static final int ALWAYS = 6000;
+
+  /** With so many tickets awaiting the next fold, the log has fallen behind. */
+  static final int BACKLOG = 2048;
+
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** A share that is not used is kept for so long. */
+  private static final long KEPT_NANOS = SECOND_NANOS / 4;
+
+  private final Journal journal;
+  private final BooleanSupplier anyTrails;
+  private long usedUntil;
+  private boolean holding;
+
+  TicketPace(Journal journal, BooleanSupplier anyTrails, long now) {
+    this.journal = journal;
+    this.anyTrails = anyTrails;
+    usedUntil = now - KEPT_NANOS;
+  }
+
+  /** Grants some or all of the tickets that are wanted. */
+  int take(int wanted, long now) {
+    long each = SECOND_NANOS * journal.busyIssuers() / ALWAYS;
+    long earned = Math.min(now - usedUntil, KEPT_NANOS);
+    holding =
+        earned / each < wanted && (journal.awaitingFold() >= BACKLOG || anyTrails.getAsBoolean());
+    int granted = holding ? (int) (earned / each) : wanted;
+    usedUntil = now - Math.max(0, earned - granted * each);
+    return granted;
+  }
+
+  /** Whether the last grant was less than was wanted. */
+  boolean isHolding() {
+    return holding;
+  }
+}
