@@ -12,20 +12,20 @@ import java.util.List;
  * journal/pace-of-the-slowest.md.
  */
 final class Patience {
+  /** A node that has built nothing for so long lacks more than time, as when its disk hangs. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(750);
+
   /** Bulk work yields to a node that lacks a view which another has had for so long. */
   private final Overdue pace = new Overdue(MILLISECONDS.toNanos(250));
 
-  /** How far a peer may lag while a client awaits a view, if it is silent or stands aside. */
+  /** How far a peer that is silent or stands aside may lag while a client awaits a view. */
   private final Overdue brief = new Overdue(MILLISECONDS.toNanos(20));
 
-  /** How far any other may lag then. An update still ends within a second if its disk hangs. */
-  private final Overdue usual = new Overdue(MILLISECONDS.toNanos(750));
+  /** How far one that builds nothing may lag then. */
+  private final Overdue stalled = new Overdue(STALLED_NANOS);
 
-  /** How far a peer may lag while no client awaits a later view. */
+  /** How far any peer may lag. */
   private final Overdue longest = new Overdue(MILLISECONDS.toNanos(3000));
-
-  /** A peer that has built nothing for so long lacks something else than time. */
-  private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
 
   private List<Member> aside = List.of();
   private long furthest;
@@ -33,7 +33,7 @@ final class Patience {
   /** This node has built a view. */
   void built(long position, long now) {
     brief.add(position, now);
-    usual.add(position, now);
+    stalled.add(position, now);
     longest.add(position, now);
     reached(position, now);
   }
@@ -53,9 +53,16 @@ final class Patience {
 
   /** Whether the offer stays at a peer's newest view, while clients await up to a position. */
   boolean waitsFor(FencePeer peer, long awaited, long now) {
-    Overdue allowed = peer.isPrompt() && !aside.contains(peer.member) ? usual : brief;
-    return peer.takesQueries()
-        && peer.built >= Math.max(longest.at(now), Math.min(allowed.at(now), awaited));
+    if (!peer.takesQueries() || peer.built < longest.at(now)) {
+      return false;
+    }
+    return peer.built >= Math.min(awaited, brief.at(now))
+        || (isWilling(peer)
+            && (now - peer.builtAt < STALLED_NANOS || peer.built >= stalled.at(now)));
+  }
+
+  private boolean isWilling(FencePeer peer) {
+    return peer.takesQueries() && peer.isPrompt() && !aside.contains(peer.member);
   }
 
   /** Whether this node, or a peer that would catch up if it had less to do, trails another. */
@@ -64,10 +71,6 @@ final class Patience {
     return ownBuilt < due
         || peers.stream()
             .anyMatch(
-                peer ->
-                    peer.built < due
-                        && peer.takesQueries()
-                        && now - peer.builtAt < STALLED_NANOS
-                        && !aside.contains(peer.member));
+                peer -> peer.built < due && isWilling(peer) && now - peer.builtAt < 2 * STALLED_NANOS);
   }
 }
