@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class Patience {
   /** A node that has built nothing for so long lacks more than time, as when its disk hangs. */
-  private static final long STALLED_NANOS = MILLISECONDS.toNanos(750);
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
 
   /** Bulk work yields to a node that lacks a view which another has had for so long. */
   private final Overdue pace = new Overdue(MILLISECONDS.toNanos(250));
@@ -71,6 +71,6 @@ final class Patience {
     return ownBuilt < due
         || peers.stream()
             .anyMatch(
-                peer -> peer.built < due && isWilling(peer) && now - peer.builtAt < 2 * STALLED_NANOS);
+                peer -> peer.built < due && isWilling(peer) && now - peer.builtAt < STALLED_NANOS);
   }
 }

@@ -41,6 +41,12 @@ final class PacketBuffer implements Link.Keeper {
   /** Bulk packets yield for at most this long a command, or followers would propose them. */
   private static final long MAX_YIELD_MS = FOLLOWER_PATIENCE_MS / 2;
 
+  /** They yield for at most this long a command to a member that trails. */
+  private static final long MAX_PACE_MS = 3000;
+
+  /** For this long after that, commands are small, and followers leave them to the leader. */
+  private static final long PACED_MS = MAX_PACE_MS + 2 * FOLLOWER_PATIENCE_MS;
+
   /**
    * The fragments of our own messages in one command, which the command also applies: about three
    * segments of a feed.
@@ -99,6 +105,7 @@ final class PacketBuffer implements Link.Keeper {
   private final Line bulk = new Line(MAX_BULK_GATHER_MS);
   private final Map<String, Long> takenByOthersAt = new HashMap<>();
   private long term;
+  private long pacedUntil = Long.MIN_VALUE;
 
   PacketBuffer(
       StateContext replica,
@@ -206,16 +213,14 @@ final class PacketBuffer implements Link.Keeper {
   }
 
   private void propose(Line line) {
-    if (line.equals(bulk)
-        && millis() - line.proposedAt < MAX_YIELD_MS
-        && logIsNeeded.getAsBoolean()) {
+    if (line.equals(bulk) && bulkYields()) {
       proposeIn(GATHER_MS, line);
       return;
     }
     List<Arrival> batch =
         line.waiting.values().stream()
             .limit((long) BATCH * scale(line))
-            .filter(waiting -> leads() || isNeglected(waiting))
+            .filter(waiting -> leads() || isNeglected(waiting, line))
             .map(Waiting::arrival)
             .toList();
     if (batch.isEmpty()) {
@@ -242,11 +247,25 @@ final class PacketBuffer implements Link.Keeper {
                 loop);
   }
 
+  private boolean bulkYields() {
+    long waited = millis() - bulk.proposedAt;
+    if (replica.log().isAnyTrailing()) {
+      pacedUntil = millis() + PACED_MS;
+      return waited < MAX_PACE_MS;
+    }
+    return waited < MAX_YIELD_MS && logIsNeeded.getAsBoolean();
+  }
+
+  /** A member that is short of CPU can take over a second for a command of the usual size. */
+  private boolean isPaced(Line line) {
+    return line.equals(bulk) && millis() < pacedUntil;
+  }
+
   private TransportCommand command(List<Arrival> batch, Line line) {
     Reassembly assembly = new Reassembly(topology.get());
-    for (int i = 0;
-        i < batch.size() && !assembly.hasMessagesOf(BATCH_FRAGMENTS * scale(line));
-        i++) {
+    int fragments = isPaced(line) ? BATCH_FRAGMENTS / 4 : BATCH_FRAGMENTS * scale(line);
+    int messages = isPaced(line) ? 1 : 2;
+    for (int i = 0; i < batch.size() && !assembly.has(fragments, messages); i++) {
       assembly.add(batch.get(i));
     }
     long recent = millis() - line.maxGatherMs;
@@ -262,8 +281,8 @@ final class PacketBuffer implements Link.Keeper {
     return line.equals(urgent) ? Math.clamp(line.waiting.size() / BATCH, 1, MAX_SCALE) : 1;
   }
 
-  private boolean isNeglected(Waiting waiting) {
-    long before = millis() - FOLLOWER_PATIENCE_MS;
+  private boolean isNeglected(Waiting waiting, Line line) {
+    long before = millis() - (isPaced(line) ? PACED_MS : FOLLOWER_PATIENCE_MS);
     return waiting.since < before
         && takenByOthersAt.getOrDefault(waiting.arrival.neighbour(), before) <= before;
   }

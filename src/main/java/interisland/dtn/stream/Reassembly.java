@@ -54,9 +54,9 @@ final class Reassembly {
     this.topology = topology;
   }
 
-  /** Whether at least this many fragments have been gathered, and they end several messages. */
-  boolean hasMessagesOf(int count) {
-    return fragments.size() >= count && ends > 1;
+  /** Whether at least so many fragments have been gathered, and they end so many messages. */
+  boolean has(int count, int messages) {
+    return fragments.size() >= count && ends >= messages;
   }
 
   void add(Arrival arrival) {

@@ -68,7 +68,7 @@ public record Island(
     Partials partials = state.add(new Partials(state, ledger, transport, feeds));
     Tickets tickets = state.add(new Tickets(state, ledger, partials));
     transport.onRollback(tickets::wentBack);
-    transport.yieldWhile(() -> tickets.foldsLag() || state.log().isAnyTrailing());
+    transport.yieldWhile(tickets::foldsLag);
     feeds.events().listen(FeedEvent.FormedAgain.class, _ -> tickets.restored());
     Outside outside =
         state.add(new Outside(state, ledger, partials, directory::federation, feeds::infoChanged));
