@@ -16,7 +16,7 @@ final class Patience {
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
 
   /** Bulk work yields to a node that lacks a view which another has had for so long. */
-  private final Overdue pace = new Overdue(MILLISECONDS.toNanos(250));
+  private final Overdue pace = new Overdue(MILLISECONDS.toNanos(500));
 
   /** How far a peer that is silent or stands aside may lag while a client awaits a view. */
   private final Overdue brief = new Overdue(MILLISECONDS.toNanos(20));
