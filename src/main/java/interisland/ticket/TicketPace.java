@@ -8,8 +8,13 @@ import java.util.function.BooleanSupplier;
  * waits for a fold. The ticket loop owns it. See journal/pace-of-the-slowest.md.
  */
 final class TicketPace {
-  /** The island may always issue so many in a second, in equal shares by issuer. */
-  static final int ALWAYS = 6000;
+  /** The island may issue so many in a second though folds lag, in equal shares by issuer. */
+  static final int ORDINARY = 6000;
+
+  /** That too may be more than busy gateways can fold, so it halves this often in a flood. */
+  private static final long HALVING_NANOS = 500_000_000;
+
+  private static final int MAX_HALVINGS = 3;
 
   /** With so many tickets awaiting the next fold, the log has fallen behind. */
   static final int BACKLOG = 2048;
@@ -23,6 +28,7 @@ final class TicketPace {
   private final BooleanSupplier anyTrails;
   private long usedUntil;
   private boolean holding;
+  private long holdingSince;
 
   TicketPace(Journal journal, BooleanSupplier anyTrails, long now) {
     this.journal = journal;
@@ -32,7 +38,9 @@ final class TicketPace {
 
   /** Grants some or all of the tickets that are wanted. */
   int take(int wanted, long now) {
-    long each = SECOND_NANOS * journal.busyIssuers() / ALWAYS;
+    holdingSince = holding ? holdingSince : now;
+    long halvings = Math.min(MAX_HALVINGS, (now - holdingSince) / HALVING_NANOS);
+    long each = (SECOND_NANOS << halvings) * journal.busyIssuers() / ORDINARY;
     long earned = Math.min(now - usedUntil, KEPT_NANOS);
     holding =
         earned / each < wanted && (journal.awaitingFold() >= BACKLOG || anyTrails.getAsBoolean());

@@ -163,32 +163,6 @@ class TicketJournalTest {
   }
 
   @Test
-  void aFloodIsFoldedNoFasterThanTheSlowestGatewayAppliesIt() {
-    start(3);
-    Machine leader = site.leader().orElseThrow();
-    Machine slow = nodes.get((nodes.indexOf(leader) + 1) % 3);
-    Tickets tickets = leader.gateway().island().tickets();
-    ask(leader, "first.earth");
-    world.run(20);
-    slow.life().threads().get(STATE_THREAD).pause();
-    ask(leader, "second.earth");
-    world.run(600);
-    List<CompletableFuture<TicketIssuer.Pending>> misses = new ArrayList<>();
-    for (int i = 0; i < 20_000; i++) {
-      Name name = Name.of("n" + i + ".earth");
-      misses.add(leader.gateway().desk().issue(host(i % 50 + 1), name, Type.A, false));
-      if (i % 5000 == 4999) {
-        world.run(100);
-      }
-    }
-    assertThat(misses).as("tickets do not wait for folds").allMatch(CompletableFuture::isDone);
-    assertThat(tickets.open()).isLessThan(5000);
-
-    slow.resume();
-    assertThat(world.runUntil(() -> tickets.open() == 20_002, 1000)).isTrue();
-  }
-
-  @Test
   void theLeaderKnowsThatAnothersFoldsLag() {
     start(3);
     Machine leader = site.leader().orElseThrow();

@@ -15,6 +15,9 @@ final class Patience {
   /** A node that has built nothing for so long lacks more than time, as when its disk hangs. */
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Bulk work is surer of that before it goes on, as it would bury a node that is only slow. */
+  private static final long HOPELESS_NANOS = MILLISECONDS.toNanos(5000);
+
   /** Bulk work yields to a node that lacks a view which another has had for so long. */
   private final Overdue pace = new Overdue(MILLISECONDS.toNanos(500));
 
@@ -71,6 +74,6 @@ final class Patience {
     return ownBuilt < due
         || peers.stream()
             .anyMatch(
-                peer -> peer.built < due && isWilling(peer) && now - peer.builtAt < STALLED_NANOS);
+                peer -> peer.built < due && isWilling(peer) && now - peer.builtAt < HOPELESS_NANOS);
   }
 }

@@ -45,7 +45,8 @@ class FailoverTest {
     island.node("b").applyMicros = 100_000_000;
     island.scheduler.runFor(5);
     CompletableFuture<?> shown = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(300);
+    assertThat(island.scheduler.runUntil(shown::isDone, FenceIsland.STALL_MS)).isTrue();
+    island.scheduler.runFor(280);
     assertThat(shown).isCompleted();
   }
 
@@ -260,7 +261,7 @@ class FailoverTest {
   }
 
   @Test
-  void aRestartedNodeThatOnlyTrailsSteadyUpdatesPassesLookupsOn() {
+  void aRestartedNodeThatOnlyTrailsSteadyUpdatesAnswersAndTheyWaitForIt() {
     FenceIsland.Node restarted = island.start("b");
     restarted.fetchesCheckpoints = false;
     island.cutLinks.addAll(List.of("ab", "cb"));
@@ -279,7 +280,8 @@ class FailoverTest {
     assertThat(restarted.fence.latest().position()).isLessThan(shown - 50);
     CompletableFuture<Long> answer = restarted.lookUp();
     island.scheduler.runFor(5);
-    assertThat(answer.join()).isGreaterThan(restarted.fence.latest().position());
+    assertThat(restarted.fence.mayAnswer()).isTrue();
+    assertThat(answer.join()).isGreaterThan(shown - 200).isLessThan(shown);
   }
 
   @Test

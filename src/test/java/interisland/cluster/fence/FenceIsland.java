@@ -24,6 +24,9 @@ final class FenceIsland {
           Proxy.newProxyInstance(
               Zones.class.getClassLoader(), new Class<?>[] {Zones.class}, (a, b, c) -> null);
 
+  /** An update has by then left a peer behind that builds nothing. */
+  static final int STALL_MS = 1600;
+
   private static final String FOUNDING = "tharsis 1";
 
   final Scheduler scheduler = new Scheduler();

@@ -1,5 +1,6 @@
 package interisland.cluster.fence;
 
+import static interisland.cluster.fence.FenceIsland.STALL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.log.Incarnation;
@@ -120,13 +121,13 @@ class FenceTest {
   }
 
   @Test
-  void aStalledPeerHoldsUpOneUpdateForUnderASecond() {
+  void aStalledPeerHoldsUpOneUpdateAndNoMore() {
     island.node("b").applyMicros = 100_000_000;
     island.scheduler.runFor(5);
     CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(700);
+    island.scheduler.runFor(STALL_MS - 200);
     assertThat(shown).isNotDone();
-    within(100, shown).join();
+    within(200, shown).join();
     within(2, island.node("a").fence.readAtLeast(island.commit())).join();
   }
 
@@ -158,9 +159,9 @@ class FenceTest {
     Fence b = island.node("b").fence;
     island.node("b").applyMicros = 1000 * msAnEntry;
     island.node("b").fetchesCheckpoints = false;
-    CompletableFuture<View> update = a.read();
-    for (int ms = 0; ms < 20_000; ms += 10) {
-      if (ms % 1000 == 0) {
+    CompletableFuture<View> update = within(1, a.read());
+    for (int ms = 0; ms < 30_000; ms += 10) {
+      if (ms % 2000 == 0) {
         assertThat(update).isCompleted();
         update = a.readAtLeast(island.commit());
       } else if (ms % (msAnEntry / 15 * 10) == 0 && !a.isAnyTrailing()) {
@@ -170,12 +171,12 @@ class FenceTest {
       island.scheduler.runFor(10);
       assertThat(lookup.getNow(Optional.empty())).as("b's own view at %d ms", ms).isPresent();
     }
-    assertThat(island.log.size()).isGreaterThan(17_000 / msAnEntry);
+    assertThat(island.log.size()).isGreaterThan(27_000 / msAnEntry);
   }
 
   @Test
   void aNodeKnowsThatItTrailsItself() {
-    outrunB(1000);
+    outrunB(1500);
     assertThat(island.node("b").fence.isAnyTrailing()).isTrue();
   }
 
@@ -183,14 +184,14 @@ class FenceTest {
   @ValueSource(strings = {"dead", "stalled", "aside"})
   void bulkWorkDoesNotYieldToAPeerThatItCannotHelp(String fault) {
     Fence a = island.node("a").fence;
-    outrunB(1000);
+    outrunB(1500);
     assertThat(a.isAnyTrailing()).isTrue();
     switch (fault) {
       case "dead" -> island.node("b").host.kill();
       case "stalled" -> island.node("b").applyMicros = 100_000_000;
       default -> a.excuse(List.of(new Member("b", "b")));
     }
-    assertThat(island.scheduler.runUntil(() -> !a.isAnyTrailing(), 1600)).isTrue();
+    assertThat(island.scheduler.runUntil(() -> !a.isAnyTrailing(), 5100)).isTrue();
     assertThat(island.node("b").fence.latest().position()).isLessThan(a.latest().position());
   }
 
@@ -217,12 +218,12 @@ class FenceTest {
   }
 
   @Test
-  void anUpdateDoesNotWaitThatLongForIt() {
+  void anUpdateWaitsForItToo() {
     long position = outrunB(2000);
 
-    assertThat(within(40, island.node("a").fence.readAtLeast(position)).join().position())
-        .isEqualTo(position);
-    assertThat(island.node("b").fence.latest().position()).isLessThan(position);
+    within(2200, island.node("a").fence.readAtLeast(position)).join();
+
+    assertThat(island.node("b").fence.latest().position()).isEqualTo(position);
   }
 
   @ParameterizedTest
@@ -232,7 +233,7 @@ class FenceTest {
     island.scheduler.runFor(5);
     long position = island.commit();
     var _ = island.node("a").fence.readAtLeast(position);
-    island.scheduler.runFor(300);
+    island.scheduler.runFor(STALL_MS);
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
 
@@ -251,7 +252,7 @@ class FenceTest {
     island.node("b").applyMicros = 10_000_000;
     island.scheduler.runFor(5);
     var _ = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(300);
+    island.scheduler.runFor(STALL_MS);
     var read = island.node("b").fence.readAtLeast(built);
     island.scheduler.runFor(300);
     assertThat(read).isNotDone();
@@ -442,7 +443,7 @@ class FenceTest {
     island.scheduler.runFor(5);
     for (List<String> voters :
         List.of(List.of("a", "b", "c", "d"), List.of("a", "b", "c", "d", "e"))) {
-      within(300, island.node("b").fence.readAtLeast(island.commit(voters))).join();
+      within(STALL_MS, island.node("b").fence.readAtLeast(island.commit(voters))).join();
     }
     island.cutLinks.addAll(List.of("ca", "cb", "da", "db", "ea", "eb"));
     long position = island.commit();
