@@ -40,6 +40,9 @@ public final class BatchingIssuer implements TicketIssuer {
    */
   private static final int MAX_PAUSE_MS = 12;
 
+  /** The pause while a flood is held back. Small batches would cost more than their folds. */
+  private static final int HELD_PAUSE_MS = 48;
+
   /**
    * A round takes few misses, as one may wait behind a round on its own node and on a peer, and
    * behind their replies.
@@ -160,10 +163,9 @@ public final class BatchingIssuer implements TicketIssuer {
    */
   private void join() {
     long now = loop.nanos();
-    if (now - pausedAt >= gathering.pauseMs() * 500_000
-        && !round(true)
-        && now - lastCameAt < BUSY_NANOS) {
-      pause(behindPeer(gathering.pauseMs()));
+    long pauseMs = pace.isHolding() ? HELD_PAUSE_MS : gathering.pauseMs();
+    if (now - pausedAt >= pauseMs * 500_000 && !round(true) && now - lastCameAt < BUSY_NANOS) {
+      pause(behindPeer(pauseMs));
     }
   }
 
@@ -193,7 +195,7 @@ public final class BatchingIssuer implements TicketIssuer {
     // One address would otherwise take all of the processors that the others' misses need.
     boolean goesOn =
         turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
-    pauseMs = pace.isHolding() ? MAX_PAUSE_MS : goesOn ? 0 : pauseMs;
+    pauseMs = pace.isHolding() ? HELD_PAUSE_MS : goesOn ? 0 : pauseMs;
     pause(joined ? behindPeer(pauseMs) : pauseMs);
     return true;
   }
@@ -232,7 +234,7 @@ public final class BatchingIssuer implements TicketIssuer {
       List<Miss> misses = new ArrayList<>();
       List<byte[]> fingerprints = new ArrayList<>();
       int size = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
-      int most = pace.take(Math.min(size, turns.size()), loop.nanos());
+      int most = pace.take(turns.size(), size, loop.nanos());
       while (misses.size() < most && turns.hasNext()) {
         misses.add(turns.take());
         fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));

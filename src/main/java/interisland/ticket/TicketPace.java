@@ -36,20 +36,20 @@ final class TicketPace {
     usedUntil = now - KEPT_NANOS;
   }
 
-  /** Grants some or all of the tickets that are wanted. */
-  int take(int wanted, long now) {
+  /** Grants tickets to some or all of the misses that wait, up to the size of a round. */
+  int take(int waiting, int most, long now) {
     holdingSince = holding ? holdingSince : now;
     long halvings = Math.min(MAX_HALVINGS, (now - holdingSince) / HALVING_NANOS);
     long each = (SECOND_NANOS << halvings) * journal.busyIssuers() / ORDINARY;
     long earned = Math.min(now - usedUntil, KEPT_NANOS);
     holding =
-        earned / each < wanted && (journal.awaitingFold() >= BACKLOG || anyTrails.getAsBoolean());
-    int granted = holding ? (int) (earned / each) : wanted;
+        earned / each < waiting && (journal.awaitingFold() >= BACKLOG || anyTrails.getAsBoolean());
+    int granted = (int) Math.min(most, holding ? earned / each : waiting);
     usedUntil = now - Math.max(0, earned - granted * each);
     return granted;
   }
 
-  /** Whether the last grant was less than was wanted. */
+  /** Whether the last grant held a flood back. */
   boolean isHolding() {
     return holding;
   }
