@@ -16,9 +16,6 @@ final class TicketPace {
 
   private static final int MAX_HALVINGS = 3;
 
-  /** With so many tickets awaiting the next fold, the log has fallen behind. */
-  static final int BACKLOG = 2048;
-
   private static final long SECOND_NANOS = 1_000_000_000;
 
   /** A share that is not used is kept for so long. */
@@ -28,7 +25,11 @@ final class TicketPace {
   private final BooleanSupplier anyTrails;
   private long usedUntil;
   private boolean holding;
-  private long holdingSince;
+
+  /** Since when misses have been left waiting after every grant. */
+  private long floodedSince;
+
+  private boolean flooded;
 
   TicketPace(Journal journal, BooleanSupplier anyTrails, long now) {
     this.journal = journal;
@@ -38,14 +39,15 @@ final class TicketPace {
 
   /** Grants tickets to some or all of the misses that wait, up to the size of a round. */
   int take(int waiting, int most, long now) {
-    holdingSince = holding ? holdingSince : now;
-    long halvings = Math.min(MAX_HALVINGS, (now - holdingSince) / HALVING_NANOS);
+    floodedSince = flooded ? floodedSince : now;
+    long halvings = Math.min(MAX_HALVINGS, (now - floodedSince) / HALVING_NANOS);
     long each = (SECOND_NANOS << halvings) * journal.busyIssuers() / ORDINARY;
     long earned = Math.min(now - usedUntil, KEPT_NANOS);
     holding =
-        earned / each < waiting && (journal.awaitingFold() >= BACKLOG || anyTrails.getAsBoolean());
+        earned / each < waiting && (journal.hasFullFold() || anyTrails.getAsBoolean());
     int granted = (int) Math.min(most, holding ? earned / each : waiting);
     usedUntil = now - Math.max(0, earned - granted * each);
+    flooded = granted < waiting && (flooded || holding);
     return granted;
   }
 
