@@ -3,9 +3,9 @@ package interisland.ticket;
 import java.util.function.BooleanSupplier;
 
 /**
- * Holds a flood of new tickets to the pace at which every gateway folds them. Issuing is far quicker
- * than folding, and folds that pile up leave the slowest gateway behind. Ordinary traffic never
- * waits for a fold. The ticket loop owns it. See journal/pace-of-the-slowest.md.
+ * Holds a flood of new tickets to the pace at which every gateway folds them. Issuing is far
+ * quicker than folding, and folds that pile up leave the slowest gateway behind. Ordinary traffic
+ * never waits for a fold. The ticket loop owns it. See journal/pace-of-the-slowest.md.
  */
 final class TicketPace {
   /** The island may issue so many in a second though folds lag, in equal shares by issuer. */
@@ -43,8 +43,7 @@ final class TicketPace {
     long halvings = Math.min(MAX_HALVINGS, (now - floodedSince) / HALVING_NANOS);
     long each = (SECOND_NANOS << halvings) * journal.busyIssuers() / ORDINARY;
     long earned = Math.min(now - usedUntil, KEPT_NANOS);
-    holding =
-        earned / each < waiting && (journal.hasFullFold() || anyTrails.getAsBoolean());
+    holding = earned / each < waiting && (journal.hasFullFold() || anyTrails.getAsBoolean());
     int granted = (int) Math.min(most, holding ? earned / each : waiting);
     usedUntil = now - Math.max(0, earned - granted * each);
     flooded = granted < waiting && (flooded || holding);

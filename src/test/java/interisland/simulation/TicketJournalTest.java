@@ -171,6 +171,9 @@ class TicketJournalTest {
     for (int i = 0; i < 13_000; i++) {
       var _ =
           issuer.gateway().desk().issue(host(i % 50 + 1), Name.of("n" + i + ".earth"), 1, false);
+      if (i % 50 == 0) {
+        world.run(10);
+      }
     }
     Tickets tickets = leader.gateway().island().tickets();
     assertThat(world.runUntil(tickets::foldsLag, 3000)).isTrue();

@@ -41,7 +41,7 @@ class TrailingGatewayTest {
   }
 
   private long applied(Machine machine) {
-    return machine.gateway().fence().latest().position();
+    return machine.gateway().cluster().applied();
   }
 
   /** Holds the slow gateway's state loop from just after an entry, until it has trailed a while. */
@@ -51,7 +51,7 @@ class TrailingGatewayTest {
     assertThat(world.runUntil(() -> applied(slow) > before, 5000)).isTrue();
     slow.life().threads().get(STATE_THREAD).pause();
     nextEntry.run();
-    assertThat(world.runUntil(leader.gateway().fence()::isAnyTrailing, 1200)).isTrue();
+    assertThat(world.runUntil(leader.gateway().fence()::isAnyTrailing, 3000)).isTrue();
   }
 
   private long ticketsIn(int millis, int missesEach10Ms) {

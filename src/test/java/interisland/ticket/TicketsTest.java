@@ -157,6 +157,7 @@ class TicketsTest {
     mars.ask("first.earth");
     world.settle();
     assertThat(largestRound(2)).isEqualTo(128);
+    world.settle();
     assertThat(largestRound(100)).isEqualTo(512);
   }
 

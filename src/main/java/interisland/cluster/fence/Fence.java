@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,10 @@ public final class Fence implements Views {
   private static final long BEAT_MS = 100;
   private static final long LONE_BEAT_MS = 1000;
   private static final long RECHECK_MS = 10;
+
+  /** A node whose last note was lost would seem to trail, so it is sent in so many beats. */
+  private static final int NOTES_OF_AN_ENTRY = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
 
   private final Loop loop;
@@ -49,6 +54,7 @@ public final class Fence implements Views {
   private final long beatChannel;
   private final long votersChannel;
   private volatile long beats;
+  private volatile LongSupplier applied = () -> 0;
   private volatile Consumer<List<PassedQuery>> answerer =
       queries -> queries.forEach(PassedQuery::fail);
 
@@ -64,6 +70,8 @@ public final class Fence implements Views {
   private final Passing passingMisses;
   private final DatagramPacker answers;
   private long announced;
+  private long announcedEntry;
+  private int notesOwed;
   private boolean recheckSet;
   private boolean hasCounted;
   private boolean hasAnswered;
@@ -96,6 +104,11 @@ public final class Fence implements Views {
   private Passing newPassing(long channel, boolean inOrder) {
     var queries = new DatagramPacker(FenceMessage.Kind.QUERIES, loop, network, wire);
     return new Passing(register, loop, queries, channel, inOrder);
+  }
+
+  /** Takes what gives, on any thread, the last log entry that this node has applied. */
+  public void followLog(LongSupplier lastApplied) {
+    applied = lastApplied;
   }
 
   /** Takes each new view, in order, from the state loop. */
@@ -319,11 +332,11 @@ public final class Fence implements Views {
   }
 
   /**
-   * Whether some node builds views more slowly than another, and would catch up if the log took
+   * Whether some node applies the log more slowly than another, and would catch up if the log took
    * less. Work that no client waits for should then yield.
    */
   public boolean isAnyTrailing() {
-    return register.isAnyTrailing();
+    return register.isAnyTrailing(applied.getAsLong());
   }
 
   /** From now on these peers, and no others, hold up neither updates nor bulk work. */
@@ -381,12 +394,7 @@ public final class Fence implements Views {
     stepQueued.set(false);
     if (register.built() > announced) {
       announced = register.built();
-      byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, 0);
-      for (FencePeer peer : register.peers()) {
-        if (peer.responsive()) {
-          network.send(peer.address(), note);
-        }
-      }
+      announce();
     }
     noteProgress();
     reads.step();
@@ -395,6 +403,24 @@ public final class Fence implements Views {
     if (offered < announced && !recheckSet) {
       recheckSet = true;
       loop.schedule(RECHECK_MS, () -> recheck(offered));
+    }
+  }
+
+  private void announce() {
+    byte[] note = wire.write(FenceMessage.Kind.BUILT, 0, 0, applied.getAsLong());
+    for (FencePeer peer : register.peers()) {
+      if (peer.responsive()) {
+        network.send(peer.address(), note);
+      }
+    }
+  }
+
+  private void announceEntries() {
+    long entry = applied.getAsLong();
+    notesOwed = entry == announcedEntry ? Math.max(0, notesOwed - 1) : NOTES_OF_AN_ENTRY;
+    announcedEntry = entry;
+    if (notesOwed > 0 && !register.peers().isEmpty()) {
+      announce();
     }
   }
 
@@ -437,6 +463,7 @@ public final class Fence implements Views {
     register.beat();
     beats++;
     noteProgress();
+    announceEntries();
     for (FencePeer peer : register.peers()) {
       if (peer.beat() || FencePeer.isRegular(beats)) {
         ping(peer);

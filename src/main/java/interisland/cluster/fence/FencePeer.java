@@ -28,8 +28,11 @@ final class FencePeer {
   /** The newest position that the peer has said it built. Written under the register's lock. */
   volatile long built;
 
+  /** How far it has said that it applied the log. Written under the register's lock. */
+  volatile long applied;
+
   /** When that last rose. The register's lock guards it. */
-  long builtAt;
+  long movedAt;
 
   /** False while the peer's last message says that it has started again, and has only a floor. */
   volatile boolean hasView = true;

@@ -318,18 +318,21 @@ final class Register {
         if (peer.hasView == (message.built() == FenceMessage.NO_VIEW)) {
           peer.hasView = message.built() != FenceMessage.NO_VIEW;
         }
-        if (message.built() > peer.built) {
-          synchronized (this) {
-            peer.built = Math.max(peer.built, message.built());
-            peer.builtAt = clock.getAsLong();
-            patience.reached(peer.built, peer.builtAt);
-            reconsider();
-          }
+        if (message.built() > peer.built || message.applied() > peer.applied) {
+          advance(peer, message);
         }
         return peer;
       }
     }
     return null;
+  }
+
+  private synchronized void advance(FencePeer peer, FenceMessage message) {
+    peer.built = Math.max(peer.built, message.built());
+    peer.applied = Math.max(peer.applied, message.applied());
+    peer.movedAt = clock.getAsLong();
+    patience.reached(peer.applied, peer.movedAt);
+    reconsider();
   }
 
   /** Moves the offer as far as the floor demands and the peers allow. */
@@ -400,8 +403,8 @@ final class Register {
   }
 
   /** See {@link Fence#isAnyTrailing}. */
-  synchronized boolean isAnyTrailing() {
-    return offer != null && patience.isAnyTrailing(built(), peers, clock.getAsLong());
+  synchronized boolean isAnyTrailing(long applied) {
+    return offer != null && patience.isAnyTrailing(Math.max(applied, built()), peers, clock.getAsLong());
   }
 
   private static boolean isVoter(View view, FencePeer peer) {

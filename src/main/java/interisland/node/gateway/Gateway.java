@@ -187,6 +187,7 @@ public final class Gateway {
     island.transport().start(ports.wire(), ports.linkLoop(), fork());
     journal.start();
     cluster.start(state, this::settledVoters);
+    fence.followLog(cluster::applied);
     cluster
         .joined()
         .thenRun(
