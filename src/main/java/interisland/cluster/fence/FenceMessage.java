@@ -6,8 +6,8 @@ package interisland.cluster.fence;
  * @param sender the {@link FencePeer#idOf} of the sending node
  * @param channel chosen at random by the asker each time that it starts; a reply echoes it
  * @param number counts the asker's requests on that channel; a reply echoes it
- * @param position in a probe, the view's position; in a floor, the floor; in a note of
- *     progress, the last log entry that the sender has applied
+ * @param position in a probe, the view's position; in a floor, the floor; in a note of progress,
+ *     the last log entry that the sender has applied
  * @param built the position of the sender's newest view, or {@link #NO_VIEW}
  * @param sealed see {@link Register#sealed}
  * @param body the sender's folder, if the kind {@link Kind#namesFolder}

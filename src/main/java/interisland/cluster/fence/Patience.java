@@ -18,7 +18,9 @@ final class Patience {
   /** Bulk work is surer of that before it goes on, as it would bury a node that is only slow. */
   private static final long HOPELESS_NANOS = MILLISECONDS.toNanos(5000);
 
-  /** Bulk work yields to a node that has yet to apply an entry which another applied so long ago. */
+  /**
+   * Bulk work yields to a node that has yet to apply an entry which another applied so long ago.
+   */
   private final Overdue pace = new Overdue(MILLISECONDS.toNanos(500));
 
   /** How far a peer that is silent or stands aside may lag while a client awaits a view. */
@@ -74,6 +76,7 @@ final class Patience {
     return ownApplied < due
         || peers.stream()
             .anyMatch(
-                peer -> peer.applied < due && isWilling(peer) && now - peer.movedAt < HOPELESS_NANOS);
+                peer ->
+                    peer.applied < due && isWilling(peer) && now - peer.movedAt < HOPELESS_NANOS);
   }
 }

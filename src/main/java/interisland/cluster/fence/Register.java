@@ -404,7 +404,8 @@ final class Register {
 
   /** See {@link Fence#isAnyTrailing}. */
   synchronized boolean isAnyTrailing(long applied) {
-    return offer != null && patience.isAnyTrailing(Math.max(applied, built()), peers, clock.getAsLong());
+    return offer != null
+        && patience.isAnyTrailing(Math.max(applied, built()), peers, clock.getAsLong());
   }
 
   private static boolean isVoter(View view, FencePeer peer) {

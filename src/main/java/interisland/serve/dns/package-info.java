@@ -48,8 +48,8 @@
 ///   counted as `shed`.
 /// - Such lookups over TCP or TLS, without TSIG. Limit: 128 from one address, and one more for each
 ///   connection. Past it: the connection's lookups wait.
-/// - TCP lookups that a worker has passed to peers while the node is behind. Limit: 4,096, fewer if
-///   they are large. Past it: `REFUSED`.
+/// - TCP lookups that a worker has passed to peers while the node is behind. Limit: 4,096, and 512
+///   misses; fewer if they are large; half of either from one address. Past it: `REFUSED`.
 ///
 /// Connections are of three kinds, each with its own limits: those that have shown a valid TSIG
 /// key, the others from the lookup networks, and outsiders'. Those without a key also count towards
