@@ -377,7 +377,9 @@ public final class BatchingIssuer implements TicketIssuer {
         held.released.thenRun(
             () -> {
               batch.release(turns::done);
-              if (turns.hasNext() || !arrived.isEmpty()) {
+              if (pace.isHolding()) {
+                pause(0);
+              } else if (turns.hasNext() || !arrived.isEmpty()) {
                 wake();
               }
             });
