@@ -77,6 +77,8 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [floating-addresses](floating-addresses.md) | moving an address within 0.2 s, and a planned stop |
 | [returns-on-one-core](returns-on-one-core.md) | why kills in turn made lookups late, and where a return's time goes |
 | [refused-lookups](refused-lookups.md) | local lookups that were refused for a flood of misses, for loss, or with no fault |
+| [overload-of-0.7](overload-of-0.7.md) | what three gateways do at and past their capacity |
+| [pace-of-the-slowest](pace-of-the-slowest.md) | why updates, drains and floods wait for a gateway that trails |
 | [starved-machines](starved-machines.md) | faults on machines that are short of CPU |
 | [returning](returning.md) | bringing a gateway back by effects |
 | [effects-weighed](effects-weighed.md) | effects against a plain replay and a fetch |
@@ -265,6 +267,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [rate-of-0.7](rate-of-0.7.md) | the harness that undid the pinning, and whole days of 0.6, 0.7 and the peers |
 | [truthful-dashboard](truthful-dashboard.md) | which heartbeat ends an outage, and when a quiet site is behind |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the worst day beside its limit, and what the gateways do meanwhile |
+| [time-of-0.7](time-of-0.7.md) | the same table for 0.7, beside 0.6 |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |

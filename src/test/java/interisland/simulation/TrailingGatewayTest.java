@@ -45,13 +45,13 @@ class TrailingGatewayTest {
   }
 
   /** Holds the slow gateway's state loop from just after an entry, until it has trailed a while. */
-  private void trail(Runnable nextEntry) {
+  private void trail(Runnable nextEntry, boolean waitedFor) {
     long before = applied(slow);
     nextEntry.run();
     assertThat(world.runUntil(() -> applied(slow) > before, 5000)).isTrue();
     slow.life().threads().get(STATE_THREAD).pause();
     nextEntry.run();
-    assertThat(world.runUntil(leader.gateway().fence()::isAnyTrailing, 3000)).isTrue();
+    assertThat(world.runUntil(leader.gateway().fence()::isAnyTrailing, 3000)).isEqualTo(waitedFor);
   }
 
   private long ticketsIn(int millis, int missesEach10Ms) {
@@ -67,11 +67,8 @@ class TrailingGatewayTest {
     return misses.stream().filter(CompletableFuture::isDone).count();
   }
 
-  private void trailABarrier() {
-    trail(
-        () -> {
-          var _ = leader.gateway().cluster().barrier();
-        });
+  private void logAnEntry() {
+    var _ = leader.gateway().cluster().barrier();
   }
 
   @Test
@@ -79,7 +76,7 @@ class TrailingGatewayTest {
     start(false);
     assertThat(ticketsIn(400, 300)).isEqualTo(12_000);
     world.run(1000);
-    trailABarrier();
+    trail(this::logAnEntry, true);
 
     assertThat(ticketsIn(400, 300)).isLessThan(5000);
 
@@ -91,9 +88,34 @@ class TrailingGatewayTest {
   @Test
   void ordinaryMissesAreNot() {
     start(false);
-    trailABarrier();
+    trail(this::logAnEntry, true);
 
     assertThat(ticketsIn(400, 40)).isEqualTo(1600);
+  }
+
+  @Test
+  void aFloodPilesUpNoFoldsBehindASlowLog() {
+    start(false);
+    List<Machine> all = List.copyOf(world.site("tharsis").machines());
+    var tickets = leader.gateway().island().tickets();
+    long largestFold = 0;
+    for (int second = 0; second < 6; second++) {
+      all.forEach(each -> each.life().threads().get(STATE_THREAD).pause());
+      var _ = ticketsIn(950, 100);
+      long before = tickets.open();
+      all.forEach(Machine::resume);
+      world.run(2);
+      largestFold = second < 3 ? 0 : Math.max(largestFold, tickets.open() - before);
+    }
+    assertThat(largestFold).isBetween(500L, 2000L);
+  }
+
+  @Test
+  void nothingWaitsForAGatewayThatStandsAside() {
+    start(false);
+    slow.gateway().cluster().standAside(true);
+    world.run(1500);
+    trail(this::logAnEntry, false);
   }
 
   private long sequence() {
@@ -115,7 +137,7 @@ class TrailingGatewayTest {
     }
     long first = sequence();
     assertThat(world.runUntil(() -> sequence() > first, 120_000)).isTrue();
-    trail(() -> {});
+    trail(() -> {}, true);
     world.run(50);
     long held = sequence();
 

@@ -3,6 +3,7 @@ package interisland.cluster.fence;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import interisland.cluster.log.Member;
+import interisland.cluster.state.Views;
 import java.util.List;
 
 /**
@@ -30,7 +31,7 @@ final class Patience {
   private final Overdue stalled = new Overdue(STALLED_NANOS);
 
   /** How far any peer may lag. */
-  private final Overdue longest = new Overdue(MILLISECONDS.toNanos(3000));
+  private final Overdue longest = new Overdue(Views.LONGEST_LAG.toNanos());
 
   private List<Member> aside = List.of();
   private long furthest;

@@ -13,8 +13,8 @@
 /// - A change is applied: Its view is offered once a majority and every responsive peer have built
 ///   it. A peer may lag by 3 s. If a client awaits the view, a peer is left behind sooner: once it
 ///   has applied nothing for 1.5 s, has been silent for 0.1 s, or lags by 20 ms and stands aside.
-/// - A node trails the log by 0.5 s: Drains, floods of tickets and a leader's long work yield to
-///   it, unless it stands aside or has applied nothing for 5 s.
+/// - A node trails the log by 0.5 s: Drains and floods of tickets yield to it, unless it stands
+///   aside or has applied nothing for 5 s.
 /// - A node is left behind: After 2 ms it passes UDP queries to a peer that is ahead, and sends
 ///   lost ones again. Misses have a room of their own. If the peer has no room, or gives no answer
 ///   in 100 ms, a burst of 1,024 may wait 250 ms for the view, and the rest are refused. HTTP,

@@ -63,7 +63,10 @@ public interface ReplicatedLog {
     return false;
   }
 
-  /** On the leader: whether a majority has applied nearly all that it has, and nobody trails. */
+  /**
+   * On the leader: whether a majority has applied nearly all that it has. The log does not wait for
+   * that, and a node that is far behind can serve nothing, so long work should.
+   */
   default boolean majorityKeepsUp() {
     return true;
   }

@@ -261,7 +261,7 @@ final class Participant
   }
 
   boolean majorityKeepsUp() {
-    return appliedByMajority >= applier.applied() - LEAD_ENTRIES && !isAnyTrailing();
+    return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
   }
 
   boolean isAnyTrailing() {

@@ -464,7 +464,7 @@ public final class Peers {
   /** Whether a peer last said that hosts and the lead should go elsewhere. */
   public boolean standsAside(Member member) {
     Hello hello = current(member);
-    return hello != null && hello.leaving();
+    return hello != null && (hello.returning() || hello.leaving());
   }
 
   /** The latest committed voters, which a node outside the log learns only from greetings. */

@@ -113,7 +113,8 @@ public final class StatusRoutes implements RouteGroup {
       // So that the counts include what a client has just done on another node.
       attempt(tickets.catchUp());
     }
-    Optional<Long> open = views.mayAnswer() ? attempt(tickets.shownOpen(views)) : Optional.empty();
+    Duration forNewestView = PATIENCE.plus(Views.LONGEST_LAG);
+    Optional<Long> open = views.mayAnswer() ? attempt(tickets.shownOpen(views), forNewestView) : Optional.empty();
     Optional<View> view = open.isPresent() ? view() : Optional.empty();
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("island", replica.island());
@@ -214,8 +215,12 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private static <T> Optional<T> attempt(CompletableFuture<T> future) {
+    return attempt(future, PATIENCE);
+  }
+
+  private static <T> Optional<T> attempt(CompletableFuture<T> future, Duration patience) {
     try {
-      return Optional.of(Call.await(future, PATIENCE));
+      return Optional.of(Call.await(future, patience));
     } catch (Refusal unavailable) {
       return Optional.empty();
     }
