@@ -114,7 +114,8 @@ public final class StatusRoutes implements RouteGroup {
       attempt(tickets.catchUp());
     }
     Duration forNewestView = PATIENCE.plus(Views.LONGEST_LAG);
-    Optional<Long> open = views.mayAnswer() ? attempt(tickets.shownOpen(views), forNewestView) : Optional.empty();
+    Optional<Long> open =
+        views.mayAnswer() ? attempt(tickets.shownOpen(views), forNewestView) : Optional.empty();
     Optional<View> view = open.isPresent() ? view() : Optional.empty();
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("island", replica.island());
