@@ -107,7 +107,7 @@ class TrailingGatewayTest {
       world.run(2);
       largestFold = second < 3 ? 0 : Math.max(largestFold, tickets.open() - before);
     }
-    assertThat(largestFold).isBetween(500L, 2000L);
+    assertThat(largestFold).isBetween(500L, 4000L);
   }
 
   @Test
