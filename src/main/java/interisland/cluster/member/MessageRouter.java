@@ -2,6 +2,7 @@ package interisland.cluster.member;
 
 import interisland.cluster.apply.Applier;
 import interisland.cluster.apply.Comparer;
+import interisland.cluster.apply.Return;
 import interisland.cluster.log.ClusterStatus.Condition;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
@@ -98,10 +99,14 @@ record MessageRouter(
       case PeerMessage.Unheard _ -> driver.unheardBy(from);
       case PeerMessage.Note(byte[] note) -> node.told(from, note);
       case PeerMessage.AskDescent ask -> {
-        peers.send(from, new PeerMessage.Descends(ask.from()));
-        node.report();
+        if (peers.tellDescent(from, ask.from())) {
+          // The peer has dropped all that this node has said so far.
+          node.report();
+          floors.ask(driver);
+          applier.onReturn(Return::askAgain);
+        }
       }
-
+      case PeerMessage.Descends _ -> driver.resumeWith(from);
       case PeerMessage.Forward(byte[] operation) -> driver.append(operation);
       case PeerMessage.Behind(long base) when driver.committed() < base ->
           catchUp.from(from, new PeerMessage.Fetch(random.nextLong(), PeerMessage.Want.NEWEST));

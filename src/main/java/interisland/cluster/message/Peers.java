@@ -54,6 +54,9 @@ public final class Peers {
 
     /** When the peer last agreed to a refill of this node. */
     @Nullable Long consentNanos;
+
+    /** The earlier run of this node's that the peer last asked about. */
+    @Nullable Incarnation askedAbout;
   }
 
   private final Member self;
@@ -283,6 +286,11 @@ public final class Peers {
       }
       message = introduction.hello();
     }
+    if (message instanceof PeerMessage.Descends
+        && envelope.incarnation().follows(folders.of(sender))) {
+      // An earlier answer has said so.
+      return null;
+    }
     if (hasFolder && cluster != 0 && !admitFolder(envelope, isNew)) {
       // What a folder remembers of this node is true, whether or not that folder counts.
       return switch (message) {
@@ -329,6 +337,18 @@ public final class Peers {
       send(envelope.sender(), new PeerMessage.AskDescent(last));
     }
     return false;
+  }
+
+  /**
+   * Tells a peer that this folder descends from the run that it remembers. It asks for each message
+   * that it drops until then, so this returns true only the first time.
+   */
+  public boolean tellDescent(Member to, Incarnation earlier) {
+    send(to, new PeerMessage.Descends(earlier));
+    Peer peer = requireNonNull(known.get(to));
+    boolean first = !earlier.equals(peer.askedAbout);
+    peer.askedAbout = earlier;
+    return first;
   }
 
   /**

@@ -252,6 +252,20 @@ public final class RaftDriver implements RaftNodeExecutor, Transport {
     }
   }
 
+  /** A follower has started again. A leader would otherwise wait out its pause for a silent one. */
+  public void resumeWith(Member member) {
+    RaftEndpoint endpoint = RaftModels.endpoint(member);
+    execute(
+        () -> {
+          FollowerState follower =
+              isLeader() ? state.leaderState().getFollowerStateOrNull(endpoint) : null;
+          if (follower != null) {
+            follower.resetRequestBackoff();
+            node.sendAppendEntriesRequest(endpoint);
+          }
+        });
+  }
+
   /** See {@link Elections#suspect}. */
   public void suspect(Member peer) {
     elections.suspect(peer);

@@ -76,6 +76,21 @@ public class ClusterNodeTest {
     assertThat(prompt).as("a few may meet a split vote").isGreaterThanOrEqualTo(45);
   }
 
+  /** Its peers drop its first messages, until it has shown that its folder is the last one. */
+  @Test
+  void aNodeThatStartsAgainWaitsForNoTimer() {
+    for (int seed = 0; seed < 30; seed++) {
+      SimulatedIsland run = new SimulatedIsland(seed, seed % 2 == 0 ? 3 : 5);
+      run.assertConverges();
+      Node away = run.followers().getFirst();
+      away.kill();
+      run.write(run.leader(), 5);
+      run.run(3000 + run.random.nextInt(1000));
+      away.start();
+      run.await("seed " + seed, away::serves, 100);
+    }
+  }
+
   @Test
   void oneBrokenConnectionCausesNoElectionAndPreventsNone() {
     island.assertConverges();
