@@ -62,7 +62,7 @@ public final class DataFolder {
     log = disk.root().resolve("log");
     nextLog = disk.root().resolve("next-log");
     checkpoints = disk.root().resolve(CHECKPOINTS);
-    scratch = disk.root().resolve("scratch");
+    scratch = scratchIn(disk.root());
     unchecked = disk.root().resolve("unchecked");
     copied = disk.root().resolve("copied");
     twins = new Twins(disk, scratch);
@@ -208,6 +208,11 @@ public final class DataFolder {
     } catch (IOException _) {
       return 0;
     }
+  }
+
+  /** Where a data folder has the files that last until the next start at most. */
+  public static Path scratchIn(Path root) {
+    return root.resolve("scratch");
   }
 
   /** Removes what an earlier process left unfinished. */
@@ -472,13 +477,16 @@ public final class DataFolder {
       return Optional.empty();
     }
     Checkpoint spare = Checkpoint.read(all.get(all.size() - 2));
-    try (LogStore entries = open(spare).log()) {
+    Path working = newScratch("log");
+    try (LogStore entries = openApart(spare, working).log()) {
       long newest = position(all.getLast());
       return entries.lastAtOpening() < newest ? Optional.empty() : Optional.of(spare);
     } catch (UnwritableException e) {
       throw e;
     } catch (MalformedException | UncheckedIOException _) {
       return Optional.empty();
+    } finally {
+      Folders.delete(working);
     }
   }
 

@@ -112,7 +112,7 @@ public final class Stamps implements RouteGroup {
 
   /** Begins to hear a call's renewals. */
   public Watch watch(Call call) {
-    Watch watch = new Watch(stampOf(call), call.stalls(), Sender.hostOf(call.client()));
+    Watch watch = new Watch(stampOf(call), call.requestBody().stalls, Sender.hostOf(call.client()));
     call.watchedBy(watch);
     return watch;
   }
@@ -163,9 +163,7 @@ public final class Stamps implements RouteGroup {
         var _ = Call.await(notOvertaken(zones));
         return;
       }
-      if (stamp.epoch != replica.epoch()) {
-        throw LastChanges.overtaken();
-      }
+      requireEpoch();
       Lease lease = changes.lease(sender);
       Collection<Name> judged = stillWaits() ? names : List.of();
       CompletableFuture<Boolean> doubt = ask(() -> changes.mayUndo(lease, zones, judged));
@@ -184,6 +182,18 @@ public final class Stamps implements RouteGroup {
           return;
         }
         LockSupport.parkNanos(LOOK_NANOS);
+      }
+    }
+
+    /** For a first try of updates, which any change of their names since the last stamp refuses. */
+    Sender tentative() {
+      requireEpoch();
+      return sender.lastSeenAt(() -> heard().position());
+    }
+
+    private void requireEpoch() {
+      if (requireNonNull(stamp).epoch != replica.epoch()) {
+        throw LastChanges.overtaken();
       }
     }
 
