@@ -87,6 +87,9 @@ final class Convergence {
         if (!machine.serves()) {
           return new Violation(Invariant.PROGRESS, machine + " does not serve");
         }
+        if (machine.gateway().fence().isAnyTrailing()) {
+          return new Violation(Invariant.PROGRESS, machine + " holds bulk work back for good");
+        }
       }
       trial.hosts(site).holders.collect(trial.layout.workload.pick(site.voters()));
     }

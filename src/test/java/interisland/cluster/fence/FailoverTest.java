@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -260,8 +261,10 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void aRestartedNodeThatOnlyTrailsSteadyUpdatesAnswersAndTheyWaitForIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedNodeThatOnlyTrailsSteadyUpdatesIsWaitedForOrPassesLookupsOn(boolean aside) {
+    island.node("a").fence.excuse(aside ? List.of(new Member("b", "b")) : List.of());
     FenceIsland.Node restarted = island.start("b");
     restarted.fetchesCheckpoints = false;
     island.cutLinks.addAll(List.of("ab", "cb"));
@@ -281,7 +284,9 @@ class FailoverTest {
     CompletableFuture<Long> answer = restarted.lookUp();
     island.scheduler.runFor(5);
     assertThat(restarted.fence.mayAnswer()).isTrue();
-    assertThat(answer.join()).isGreaterThan(shown - 200).isLessThan(shown);
+    assertThat(answer.join() > restarted.fence.latest().position())
+        .as("passed on")
+        .isEqualTo(aside);
   }
 
   @Test

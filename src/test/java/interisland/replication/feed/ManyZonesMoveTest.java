@@ -29,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -272,7 +273,7 @@ class ManyZonesMoveTest {
       return facts;
     }
 
-    TreeSet<Name> take(Kind kind) {
+    NavigableSet<Name> take(Kind kind) {
       return new TreeSet<>(take(kind, Boolean.class).keySet());
     }
   }
