@@ -17,6 +17,11 @@ import java.util.function.Consumer;
 public final class PeerInbox {
   private static final long MAX_BYTES = HeapBudget.PROCESS.bytesFor(Share.PEER_MESSAGES);
 
+  /**
+   * After so long a message more is likely to follow, which its thread had better go on to decrypt.
+   */
+  private static final int LONG_BYTES = 128 << 10;
+
   private final Member self;
   private final Environment environment;
   private final Peers peers;
@@ -48,13 +53,16 @@ public final class PeerInbox {
   private void queue(byte[] bytes, boolean isNew, BiConsumer<Member, PeerMessage> taker) {
     if (queuedBytes.get() < MAX_BYTES) {
       queuedBytes.addAndGet(bytes.length);
-      environment
-          .raft()
-          .executeHere(
-              () -> {
-                queuedBytes.addAndGet(-bytes.length);
-                guard.accept(() -> deliver(bytes, isNew, taker));
-              });
+      Runnable delivery =
+          () -> {
+            queuedBytes.addAndGet(-bytes.length);
+            guard.accept(() -> deliver(bytes, isNew, taker));
+          };
+      if (bytes.length < LONG_BYTES) {
+        environment.raft().executeHere(delivery);
+      } else {
+        environment.raft().execute(delivery);
+      }
     }
   }
 
