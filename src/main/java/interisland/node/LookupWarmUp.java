@@ -6,7 +6,6 @@ import interisland.base.udp.UdpSocket;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.zone.Claim;
-import interisland.zone.RawMemory;
 import interisland.zone.Zone;
 import interisland.zone.ZoneBuilder;
 import interisland.zone.ZoneInfo;
@@ -55,7 +54,6 @@ final class LookupWarmUp {
   private static void tryToRun() {
     try {
       CipherWarmUp.run();
-      RawMemory.warmUp();
       run(new MockLookups(new SplittableRandom(0)));
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       LOG.warn("could not warm up for lookups, which costs only speed: {}", e.toString());

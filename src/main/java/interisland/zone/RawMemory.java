@@ -4,7 +4,6 @@ import static interisland.zone.OffHeap.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -13,31 +12,11 @@ import java.nio.ByteOrder;
  * Reads and writes {@link OffHeap}'s memory by address. The quick compiler makes a kilobyte of slow
  * code of each use of a segment. These few methods are optimised early, and its code calls them.
  */
-public final class RawMemory {
+final class RawMemory {
   static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
-  private static final int WARM_UP_CALLS = 2500;
-  private static final int WARM_UP_BYTES = 200;
-
   private RawMemory() {}
-
-  /** Calls each method until the optimising compiler takes it on, at the launcher's counts. */
-  public static void warmUp() {
-    byte[] bytes = new byte[WARM_UP_BYTES];
-    try (Arena arena = Arena.ofConfined()) {
-      long at = arena.allocate(2L * bytes.length).address();
-      for (int call = 0; call < WARM_UP_CALLS; call++) {
-        int length = call % bytes.length;
-        putU8(at, u8(at));
-        putU32(at, u32(at));
-        putU64(at, u64(at));
-        copyIn(bytes, at, length);
-        copy(at, at + bytes.length, length);
-        copyOut(at, bytes, 0, length);
-      }
-    }
-  }
 
   static int u8(long at) {
     return ALL.get(JAVA_BYTE, at) & 0xff;
