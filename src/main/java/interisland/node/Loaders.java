@@ -1,6 +1,5 @@
 package interisland.node;
 
-import interisland.base.udp.CollectorThreads;
 import interisland.base.udp.ThreadPriority;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,8 +13,6 @@ import java.util.concurrent.TimeUnit;
 final class Loaders {
   /** Each passes a shard through the heap, which may be small. */
   private static final int MOST_THREADS = 8;
-
-  private static int running;
 
   private Loaders() {}
 
@@ -38,23 +35,6 @@ final class Loaders {
 
   private static void run(Runnable work) {
     var _ = ThreadPriority.WRITES.claim();
-    count(1);
-    try {
-      work.run();
-    } finally {
-      count(-1);
-    }
-  }
-
-  /**
-   * Loaders take every core, and would starve the compiler. Until it is done they are several times
-   * slower, the more so as they all write the same counters. See journal/cheaper-returns.md.
-   */
-  private static synchronized void count(int change) {
-    boolean were = running > 0;
-    running += change;
-    if (were != (running > 0)) {
-      CollectorThreads.hastenOptimiser(running > 0);
-    }
+    work.run();
   }
 }

@@ -34,11 +34,6 @@ public final class CollectorThreads {
     grant(OwnThread.all(), "C1 Compiler", ThreadPriority.WRITES);
   }
 
-  /** Puts the optimising compiler ahead of all but lookups, or back among the ordinary threads. */
-  public static void hastenOptimiser(boolean ahead) {
-    grant(OwnThread.all(), "C2 Compiler", ahead ? ThreadPriority.LOOKUPS : ThreadPriority.ORDINARY);
-  }
-
   private static void grant(List<OwnThread> threads, String name, ThreadPriority priority) {
     threads.stream().filter(each -> each.isNamed(name)).forEach(each -> priority.grant(each.id()));
   }
