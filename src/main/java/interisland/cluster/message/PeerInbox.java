@@ -3,6 +3,7 @@ package interisland.cluster.message;
 import interisland.base.codec.MalformedException;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
+import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
@@ -18,9 +19,10 @@ public final class PeerInbox {
   private static final long MAX_BYTES = HeapBudget.PROCESS.bytesFor(Share.PEER_MESSAGES);
 
   /**
-   * After so long a message more is likely to follow, which its thread had better go on to decrypt.
+   * A message of about a chunk's size has more behind it, which its thread had better go on to
+   * decrypt. Effects are longer, and come one at a time.
    */
-  private static final int LONG_BYTES = 128 << 10;
+  private static final int CHUNK_BYTES = 128 << 10;
 
   private final Member self;
   private final Environment environment;
@@ -58,7 +60,7 @@ public final class PeerInbox {
             queuedBytes.addAndGet(-bytes.length);
             guard.accept(() -> deliver(bytes, isNew, taker));
           };
-      if (bytes.length < LONG_BYTES) {
+      if (bytes.length < CHUNK_BYTES || bytes.length >= EffectLog.READ_BYTES) {
         environment.raft().executeHere(delivery);
       } else {
         environment.raft().execute(delivery);
