@@ -7,8 +7,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Threads that help to load the zones, one for each core. The state loop waits for them, so they
- * have its priority, and a name that ranks them with it. They end when they are idle.
+ * Threads that help to load the zones, about one for each core. The state loop waits for them, so
+ * they have its priority, and a name that ranks them with it. They end when they are idle.
  */
 final class Loaders {
   /** Each passes a shard through the heap, which may be small. */
@@ -17,10 +17,12 @@ final class Loaders {
   private Loaders() {}
 
   static Executor pool() {
-    int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-    if (threads == 1) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    if (cores == 1) {
       return Runnable::run;
     }
+    // The rest of a return fills the other of two cores, and two loaders take a third more CPU.
+    int threads = cores == 2 ? 1 : Math.min(MOST_THREADS, cores);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
