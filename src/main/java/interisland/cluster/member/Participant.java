@@ -264,6 +264,10 @@ final class Participant
     return appliedByMajority >= applier.applied() - LEAD_ENTRIES;
   }
 
+  boolean isAnyTrailing() {
+    return readers.isAnyTrailing();
+  }
+
   List<Member> readyPeers() {
     return readyPeers;
   }
@@ -877,6 +881,7 @@ final class Participant
         applier.applied(),
         ReplicatedMachine.NEWEST_FORMAT);
     readyPeers = standing.status().voters().stream().filter(peers::hasReturned).toList();
+    readers.excuse(standing.status().voters().stream().filter(peers::standsAside).toList());
     if (standing.isUnlisted()) {
       readers.strand();
     }

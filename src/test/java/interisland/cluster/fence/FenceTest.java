@@ -1,5 +1,6 @@
 package interisland.cluster.fence;
 
+import static interisland.cluster.fence.FenceIsland.STALL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.cluster.log.Incarnation;
@@ -10,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -119,13 +121,78 @@ class FenceTest {
   }
 
   @Test
-  void anUpdateWaitsOnlyAMomentForAStalledPeer() {
+  void aStalledPeerHoldsUpOneUpdateAndNoMore() {
+    island.node("b").applyMicros = 100_000_000;
+    island.scheduler.runFor(5);
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(STALL_MS - 200);
+    assertThat(shown).isNotDone();
+    within(200, shown).join();
+    within(2, island.node("a").fence.readAtLeast(island.commit())).join();
+  }
+
+  @Test
+  void anUpdateWaitsOnlyAMomentForAPeerThatStandsAside() {
     island.node("b").applyMicros = 10_000_000;
+    island.node("a").fence.excuse(List.of(new Member("b", "b")));
     island.scheduler.runFor(5);
     CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
     island.scheduler.runFor(15);
     assertThat(shown).isNotDone();
     within(25, shown).join();
+  }
+
+  @Test
+  void aPauseOfItsCollectorDoesNotLeaveAPeerBehind() {
+    island.node("b").host.pause();
+    CompletableFuture<View> shown = island.node("a").fence.readAtLeast(island.commit());
+    island.scheduler.runFor(80);
+    assertThat(shown).isNotDone();
+    island.node("b").host.resume();
+    within(2, shown).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40, 150})
+  void bulkWorkThatYieldsGoesAtTheSlowestPaceAndUpdatesLeaveNobodyBehind(int msAnEntry) {
+    Fence a = island.node("a").fence;
+    Fence b = island.node("b").fence;
+    island.node("b").applyMicros = 1000 * msAnEntry;
+    island.node("b").fetchesCheckpoints = false;
+    CompletableFuture<View> update = within(1, a.read());
+    for (int ms = 0; ms < 30_000; ms += 10) {
+      if (ms % 2000 == 0) {
+        assertThat(update).isCompleted();
+        update = a.readAtLeast(island.commit());
+      } else if (ms % (msAnEntry / 15 * 10) == 0 && !a.isAnyTrailing()) {
+        island.commit();
+      }
+      CompletableFuture<Optional<View>> lookup = b.readPromptly();
+      island.scheduler.runFor(10);
+      assertThat(lookup.getNow(Optional.empty())).as("b's own view at %d ms", ms).isPresent();
+    }
+    assertThat(island.log.size()).isGreaterThan(27_000 / msAnEntry);
+  }
+
+  @Test
+  void aNodeKnowsThatItTrailsItself() {
+    outrunB(1500);
+    assertThat(island.node("b").fence.isAnyTrailing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dead", "stalled", "aside"})
+  void bulkWorkDoesNotYieldToAPeerThatItCannotHelp(String fault) {
+    Fence a = island.node("a").fence;
+    outrunB(1500);
+    assertThat(a.isAnyTrailing()).isTrue();
+    switch (fault) {
+      case "dead" -> island.node("b").host.kill();
+      case "stalled" -> island.node("b").applyMicros = 100_000_000;
+      default -> a.excuse(List.of(new Member("b", "b")));
+    }
+    assertThat(island.scheduler.runUntil(() -> !a.isAnyTrailing(), 5100)).isTrue();
+    assertThat(island.node("b").fence.latest().position()).isLessThan(a.latest().position());
   }
 
   /** Commits every 10 ms for so long, while b needs about 20 ms for each. */
@@ -151,12 +218,12 @@ class FenceTest {
   }
 
   @Test
-  void anUpdateDoesNotWaitThatLongForIt() {
+  void anUpdateWaitsForItToo() {
     long position = outrunB(2000);
 
-    assertThat(within(40, island.node("a").fence.readAtLeast(position)).join().position())
-        .isEqualTo(position);
-    assertThat(island.node("b").fence.latest().position()).isLessThan(position);
+    within(2200, island.node("a").fence.readAtLeast(position)).join();
+
+    assertThat(island.node("b").fence.latest().position()).isEqualTo(position);
   }
 
   @ParameterizedTest
@@ -166,7 +233,7 @@ class FenceTest {
     island.scheduler.runFor(5);
     long position = island.commit();
     var _ = island.node("a").fence.readAtLeast(position);
-    island.scheduler.runFor(300);
+    island.scheduler.runFor(STALL_MS);
     assertThat(within(1, island.node("a").lookUp()).join()).isEqualTo(position);
     assertThat(within(4, island.node("b").lookUp()).join()).isEqualTo(position);
 
@@ -185,7 +252,7 @@ class FenceTest {
     island.node("b").applyMicros = 10_000_000;
     island.scheduler.runFor(5);
     var _ = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(300);
+    island.scheduler.runFor(STALL_MS);
     var read = island.node("b").fence.readAtLeast(built);
     island.scheduler.runFor(300);
     assertThat(read).isNotDone();
@@ -376,7 +443,7 @@ class FenceTest {
     island.scheduler.runFor(5);
     for (List<String> voters :
         List.of(List.of("a", "b", "c", "d"), List.of("a", "b", "c", "d", "e"))) {
-      within(300, island.node("b").fence.readAtLeast(island.commit(voters))).join();
+      within(STALL_MS, island.node("b").fence.readAtLeast(island.commit(voters))).join();
     }
     island.cutLinks.addAll(List.of("ca", "cb", "da", "db", "ea", "eb"));
     long position = island.commit();
