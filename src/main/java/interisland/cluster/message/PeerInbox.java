@@ -3,6 +3,7 @@ package interisland.cluster.message;
 import interisland.base.codec.MalformedException;
 import interisland.base.heap.HeapBudget;
 import interisland.base.heap.Share;
+import interisland.cluster.log.EffectLog;
 import interisland.cluster.log.Environment;
 import interisland.cluster.log.Member;
 import interisland.cluster.log.NodeAlarm;
@@ -16,6 +17,12 @@ import java.util.function.Consumer;
  */
 public final class PeerInbox {
   private static final long MAX_BYTES = HeapBudget.PROCESS.bytesFor(Share.PEER_MESSAGES);
+
+  /**
+   * A message of about a chunk's size has more behind it, which its thread had better go on to
+   * decrypt. Effects are longer, and come one at a time.
+   */
+  private static final int CHUNK_BYTES = 128 << 10;
 
   private final Member self;
   private final Environment environment;
@@ -48,13 +55,16 @@ public final class PeerInbox {
   private void queue(byte[] bytes, boolean isNew, BiConsumer<Member, PeerMessage> taker) {
     if (queuedBytes.get() < MAX_BYTES) {
       queuedBytes.addAndGet(bytes.length);
-      environment
-          .raft()
-          .executeHere(
-              () -> {
-                queuedBytes.addAndGet(-bytes.length);
-                guard.accept(() -> deliver(bytes, isNew, taker));
-              });
+      Runnable delivery =
+          () -> {
+            queuedBytes.addAndGet(-bytes.length);
+            guard.accept(() -> deliver(bytes, isNew, taker));
+          };
+      if (bytes.length < CHUNK_BYTES || bytes.length >= EffectLog.READ_BYTES) {
+        environment.raft().executeHere(delivery);
+      } else {
+        environment.raft().execute(delivery);
+      }
     }
   }
 
