@@ -1,6 +1,7 @@
 package interisland.node;
 
 import interisland.base.heap.HeapBudget;
+import interisland.base.store.DiskRoom;
 import interisland.base.udp.Exec;
 import interisland.cluster.folder.PinnedCheckpoint;
 import interisland.node.config.NodeConfig;
@@ -49,7 +50,7 @@ final class BorrowedHeap {
     // The note goes first, so that a loan that fails is followed by an ordinary start.
     if (Files.deleteIfExists(note) && atRisk) {
       long own = HeapBudget.PROCESS.heapBytes();
-      long bytes = Math.min(MOST_BYTES, folder.toFile().getUsableSpace() / 2);
+      long bytes = loanBytes(own, folder.toFile().getUsableSpace());
       if (bytes > own) {
         LOG.warn("the last start ran out of heap, so this one borrows {} MiB of disk", bytes >> 20);
         Exec.export(LOAN, own + " " + bytes + " " + folder);
@@ -59,6 +60,12 @@ final class BorrowedHeap {
     if (atRisk) {
       Exec.export(NOTE, note.toString());
     }
+  }
+
+  /** Half of the free disk stays for the checkpoint, unless too little would then be lent. */
+  static long loanBytes(long own, long free) {
+    long least = Math.min(2 * own, free - DiskRoom.LEAST_BYTES);
+    return Math.min(MOST_BYTES, Math.max(free / 2, least));
   }
 
   /** Call it about once a second. It does not return once a borrowed heap has done its work. */
