@@ -64,7 +64,7 @@ final class BorrowedHeap {
 
   /** Half of the free disk stays for the checkpoint, unless too little would then be lent. */
   static long loanBytes(long own, long free) {
-    long least = Math.min(2 * own, free - DiskRoom.LEAST_BYTES);
+    long least = Math.min(own + own / 4, free - DiskRoom.LEAST_BYTES);
     return Math.min(MOST_BYTES, Math.max(free / 2, least));
   }
 

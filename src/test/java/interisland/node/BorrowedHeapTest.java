@@ -7,8 +7,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BorrowedHeapTest {
   @ParameterizedTest
-  @CsvSource({"160, 128", "300, 178", "600, 300", "5000, 1024"})
+  @CsvSource({"140, 108", "200, 110", "600, 300", "5000, 1024"})
   void aNearlyFullDiskLendsMoreThanHalf(long freeMib, long lentMib) {
-    assertThat(BorrowedHeap.loanBytes(89 << 20, freeMib << 20)).isEqualTo(lentMib << 20);
+    assertThat(BorrowedHeap.loanBytes(88 << 20, freeMib << 20)).isEqualTo(lentMib << 20);
   }
 }
