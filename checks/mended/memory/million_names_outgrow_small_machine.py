@@ -1,5 +1,5 @@
 """Input: A gateway on one core, told that its machine has 256 MiB, gets a `zone add` of a million names.
-Gap: It needs about 280 MiB.
+Gap: It needed about 280 MiB.
 Right: The zone is served, and the gateway's peak resident memory is under 256 MiB.
 Run from the root of a checkout. Exits 1 while the gap is there."""
 

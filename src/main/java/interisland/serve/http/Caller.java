@@ -9,6 +9,7 @@ import java.net.SocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.Request;
 
 /** Who makes a call, and what their address or token allows. The handler's thread owns it. */
@@ -57,8 +58,13 @@ final class Caller {
 
   /** Whether the caller has a token, or is on this machine and is no proxy for another. */
   boolean isOperator() {
-    return grant.isPresent()
-        || (isLocal() && PROXY_HEADERS.stream().noneMatch(request.getHeaders()::contains));
+    return grant.isPresent() || (isLocal() && !seemsProxied());
+  }
+
+  /** Unless it is told otherwise, nginx adds no header, and speaks HTTP/1.0. */
+  private boolean seemsProxied() {
+    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0
+        || PROXY_HEADERS.stream().anyMatch(request.getHeaders()::contains);
   }
 
   boolean isLocal() {

@@ -3,6 +3,7 @@ package interisland.node.recovery;
 import static interisland.tools.lab.RunningLab.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import interisland.KnownBug;
 import interisland.base.store.Folders;
 import interisland.tools.lab.Release;
 import interisland.tools.lab.RunningLab;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,17 +29,12 @@ class UnreadFolderIT {
       drill.kill("tharsis-1");
       drill.lab().command("zone", "add", farm(drill, 1), "--island=earth").ok();
       drill.kill(EARTH);
-      Folders.copy(drill.data(EARTH), drill.file("before"));
-      drill.lab().restart(EARTH);
-      drill.lab().command("hide", "farm.earth.", "--island=earth").ok();
-      drill.lab().command("zone", "load", farm(drill, DATE), "--island=earth").ok();
-      drill.kill(EARTH);
-      // The log loses the hide and the jump, which no checkpoint has.
-      for (String part : List.of("log", "checkpoints")) {
-        Folders.delete(drill.data(EARTH).resolve(part));
-        Folders.copy(drill.file("before").resolve(part), drill.data(EARTH).resolve(part));
-      }
-      damageBothLogs(drill);
+      loseWhatFollows(
+          drill,
+          () -> {
+            drill.lab().command("hide", "farm.earth.", "--island=earth").ok();
+            return drill.lab().command("zone", "load", farm(drill, DATE), "--island=earth").ok();
+          });
 
       assertThat(Shell.interisland("salvage", config, "--accept-loss").err())
           .contains("log is damaged", "cannot be trusted");
@@ -56,6 +53,35 @@ class UnreadFolderIT {
       drill.await("tharsis-1", "later.earth.", "ok");
       assertThat(drill.outcome("tharsis-1", "barn.farm.earth.")).isNotEqualTo("ok");
     }
+  }
+
+  @Test
+  @KnownBug("jump-in-the-unread-part")
+  void theUsualLeapPassesAJumpThatTheLogHasLost() throws Exception {
+    try (Drill drill = Drill.alone("salvaged-lost-jump", 1)) {
+      drill.lab().command("zone", "add", farm(drill, 1)).ok();
+      drill.kill(EARTH);
+      loseWhatFollows(drill, () -> drill.lab().command("zone", "load", farm(drill, DATE)).ok());
+
+      Shell.interisland("salvage", drill.config(EARTH), "--accept-loss", "--leap=1000000000").ok();
+      resumeClosed(drill);
+      assertThat(farmSerial(drill)).as("jump-in-the-unread-part").isGreaterThan(DATE);
+    }
+  }
+
+  /**
+   * Gives orders to a gateway that is stopped. Its log then loses them, and no checkpoint has them.
+   */
+  private static void loseWhatFollows(Drill drill, Callable<?> orders) throws Exception {
+    Folders.copy(drill.data(EARTH), drill.file("before"));
+    drill.lab().restart(EARTH);
+    var _ = orders.call();
+    drill.kill(EARTH);
+    for (String part : List.of("log", "checkpoints")) {
+      Folders.delete(drill.data(EARTH).resolve(part));
+      Folders.copy(drill.file("before").resolve(part), drill.data(EARTH).resolve(part));
+    }
+    damageBothLogs(drill);
   }
 
   @Test

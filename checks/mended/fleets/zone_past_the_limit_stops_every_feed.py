@@ -2,8 +2,9 @@
 Fault: The `zone add` succeeds, with no warning. Mars then rejects Earth's zone list as malformed (`feed-rejected`: "a count of 1000001 is over its limit"), and holds no zone of Earth's whole.
 Right: The order is refused with the reason, or else Mars takes the list. Mars holds earth. whole.
 Cause: `Catalog.MAX_ZONES` is checked only by the receiver, as `FeedMessage` decodes a list and in `BulletinReceiver.checkedSize`. No order that adds a zone at the origin looks at it.
-With --control no zone is added.
-Run from the root of a checkout. Exits 1 while the fault is there. It takes six minutes, the control twelve, and up to 10 GB of memory."""
+With --control no zone is added. A refusal ends the script, unless --to-the-end has it wait for Mars too.
+Run from the root of a checkout. Exits 1 while the fault is there. It takes four minutes, or twelve to the end, and up to 10 GB of memory."""
+import sys
 from size_rig import *
 
 edit = many_zones(999_999)
@@ -18,10 +19,10 @@ assert wait(
     lambda: earth.update("earth.", ["www.earth. 300 IN A 192.0.2.1"])[0] == 200, 200
 ), earth.log()
 if not CONTROL:
-    say(
-        "zone add:",
-        earth.call("POST", "/v1/admin/zones/add?zone=more.earth.", HEAD.format("more.earth.", 1)),
-    )
+    said = earth.call("POST", "/v1/admin/zones/add?zone=more.earth.", HEAD.format("more.earth.", 1))
+    say("zone add:", said)
+    if said[0] == 413 and "--to-the-end" not in sys.argv:
+        verdict("at most 1000000 zones" in said[1], "the order is refused")
 mend()
 signer = key("mars")
 
