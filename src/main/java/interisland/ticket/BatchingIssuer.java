@@ -40,6 +40,9 @@ public final class BatchingIssuer implements TicketIssuer {
    */
   private static final int MAX_PAUSE_MS = 12;
 
+  /** The pause while a flood is held back. Small batches would cost more than their folds. */
+  private static final int HELD_PAUSE_MS = 48;
+
   /**
    * A round takes few misses, as one may wait behind a round on its own node and on a peer, and
    * behind their replies.
@@ -77,6 +80,7 @@ public final class BatchingIssuer implements TicketIssuer {
   private final LogIssuer log;
   private final AnswerRoom answerRoom;
   private final Gathering gathering;
+  private final TicketPace pace;
   private long rounds;
   private long pausedAt;
   private @Nullable Host lastHost;
@@ -96,6 +100,7 @@ public final class BatchingIssuer implements TicketIssuer {
     log = new LogIssuer(tickets, journal, this::leave);
     answerRoom = new AnswerRoom(tickets, loop);
     gathering = new Gathering(MAX_PAUSE_MS, loop.nanos());
+    pace = new TicketPace(journal, () -> replica.log().isAnyTrailing(), loop.nanos());
     pausedAt = loop.nanos();
     sharedAt = pausedAt;
     journal.beforeSyncing(this::join);
@@ -158,10 +163,9 @@ public final class BatchingIssuer implements TicketIssuer {
    */
   private void join() {
     long now = loop.nanos();
-    if (now - pausedAt >= gathering.pauseMs() * 500_000
-        && !round(true)
-        && now - lastCameAt < BUSY_NANOS) {
-      pause(behindPeer(gathering.pauseMs()));
+    long pauseMs = pace.isHolding() ? HELD_PAUSE_MS : gathering.pauseMs();
+    if (now - pausedAt >= pauseMs * 500_000 && !round(true) && now - lastCameAt < BUSY_NANOS) {
+      pause(behindPeer(pauseMs));
     }
   }
 
@@ -191,7 +195,8 @@ public final class BatchingIssuer implements TicketIssuer {
     // One address would otherwise take all of the processors that the others' misses need.
     boolean goesOn =
         turns.waiting() > 1 || (turns.hasNext() && loop.nanos() - sharedAt > ALONE_NANOS);
-    pause(goesOn ? 0 : joined ? behindPeer(pauseMs) : pauseMs);
+    pauseMs = pace.isHolding() ? HELD_PAUSE_MS : goesOn ? 0 : pauseMs;
+    pause(joined ? behindPeer(pauseMs) : pauseMs);
     return true;
   }
 
@@ -228,7 +233,8 @@ public final class BatchingIssuer implements TicketIssuer {
     void takeMisses() {
       List<Miss> misses = new ArrayList<>();
       List<byte[]> fingerprints = new ArrayList<>();
-      int most = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
+      int size = Math.clamp((long) ROUND_PER_ADDRESS * turns.waiting(), USUAL_ROUND, MAX_ROUND);
+      int most = pace.take(turns.size(), size, loop.nanos());
       while (misses.size() < most && turns.hasNext()) {
         misses.add(turns.take());
         fingerprints.add(terms.ids().fingerprint(misses.getLast().application()));
@@ -371,7 +377,9 @@ public final class BatchingIssuer implements TicketIssuer {
         held.released.thenRun(
             () -> {
               batch.release(turns::done);
-              if (turns.hasNext() || !arrived.isEmpty()) {
+              if (pace.isHolding()) {
+                pause(0);
+              } else if (turns.hasNext() || !arrived.isEmpty()) {
                 wake();
               }
             });
