@@ -22,4 +22,29 @@ Two costs that did not depend on the work were also removed. A leader read the r
 
 ## The mends since 0.7
 
-@@BENCH@@
+Release 0.7 (4e555b16f) and 0.8 ran in turn, on four cores of a busy machine. `bench/bulk --scale 0.15` ran once each.
+
+| seconds; CPU | 0.7 | 0.8 |
+|---|---|---|
+| adding a signed zone | 2.3; 4.2 | 2.5; 3.7 |
+| its first copy | 5.0; 11.3 | 3.8; 9.2 |
+| an AXFR in | 2.3; 4.3 | 2.3; 4.4 |
+| a re-signing | 2.4; 4.3 | 2.2; 4.5 |
+| a restore | 6.7 | 6.4 |
+| one set grows | 11.1; 13.0 | 9.2; 11.2 |
+| a preload | 31.9; 46.9 | 34.3; 52.9 |
+| dropping all names | 8.1; 15.9 | 9.5; 19.1 |
+
+The writes agree within 8%. The last two rows may be slower, but one run on that machine cannot show it.
+
+`bench/update-load` at 8,000 a second, which is more than a cold core can take, gave these updates on time each second. The runs with a star had a profiler.
+
+| | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|
+| 0.7 | 5,516 | 6,181 | 6,269 | 3,973* | 5,223 | 4,300 | 5,066 | 1,986* |
+| 0.8 | 2,932 | 5,812 | 4,606 | 2,546* | 3,163 | 1,839 | 4,429 | 4,453* |
+
+So 0.8 was behind in seven pairs of eight, but each build varied threefold. At 2,000 a second they were equal. At 3,000, two profiled runs of each took 32.6 and 30.9 s of CPU, and no method stood out.
+The wrong guess was the flag `C1MaxInlineSize`: with its default, 0.8 gave 3,972, 2,557 and 2,292. The question is open, and needs an idle machine.
+
+`bench/interfaces` had one core for each node. A million lookups by TCP went at 148,000 and 62,000 a second in one pair. In another, their threads took 3.9 and 3.6 s of CPU, so the first was probably noise. Its other tests gave no figures.

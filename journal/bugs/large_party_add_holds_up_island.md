@@ -18,7 +18,9 @@
 | longest wait of an update, on four busy cores | before | after |
 |---|---|---|
 | the script: 9,000 islands | 20 to 40 s | 4 s |
-@@ROWS@@
+| 9,900 islands, at the authority; at a neighbour | not run | 1.5; 1.8 s |
+| the same with their suffixes under the authority's, so with 9,900 offers and deeds | not run | 2.6; 4.0 s, and all is done in under three minutes |
+| another suffix for each, and for the authority | not run | 0.9; 0.6 s |
 
 **Cost.** A site that is first briefed after such an order may get its deed before its offer. It then learns the deed from its briefing, and asks for the papers.
 

@@ -13,9 +13,12 @@ import interisland.replication.feed.wire.FeedTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,10 @@ public final class CaveatList {
   /** Each is kept while it lingers, or a subscriber may not have been told. */
   private final SortedMap<Name, Row> ended = new TreeMap<>();
 
-  private final SortedMap<Name, Heir> lingering = new TreeMap<>();
+  private final NavigableMap<Name, Heir> lingering = new TreeMap<>();
+
+  /** The lingering caveats, less some that cannot be lifted until they are stirred. Not stored. */
+  public final SortedSet<Name> restless = new TreeSet<>();
 
   CaveatList(Store store, String origin) {
     this.store = store;
@@ -100,8 +106,8 @@ public final class CaveatList {
   }
 
   /** A live view. */
-  public SortedMap<Name, Heir> lingering() {
-    return Collections.unmodifiableSortedMap(lingering);
+  public NavigableMap<Name, Heir> lingering() {
+    return Collections.unmodifiableNavigableMap(lingering);
   }
 
   /**
@@ -143,6 +149,11 @@ public final class CaveatList {
     (row.stands ? ended : standing).remove(name);
     (row.stands ? standing : ended).put(name, row);
     lingering.compute(name, (_, _) -> row.awaited);
+    if (row.awaited == null) {
+      restless.remove(name);
+    } else {
+      restless.add(name);
+    }
   }
 
   private byte[] key(Name name) {

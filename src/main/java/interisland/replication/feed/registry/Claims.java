@@ -26,11 +26,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -139,9 +139,14 @@ public final class Claims {
     if (feed.incoming.isUnderWay()) {
       return;
     }
-    new TreeMap<>(feed.caveats.lingering())
+    NavigableMap<Name, Heir> lingering = feed.caveats.lingering();
+    SortedSet<Name> restless = feed.caveats.restless;
+    restless.addAll(registry.stirred.among(lingering.navigableKeySet()));
+    restless.removeIf(name -> awaitsCopy(feed, name, Objects.requireNonNull(lingering.get(name))));
+    List.copyOf(restless)
         .forEach(
-            (name, known) -> {
+            name -> {
+              Heir known = Objects.requireNonNull(lingering.get(name));
               Listing around = Deeds.nearest(name, feed.catalog::get);
               Heir awaited = around == null ? null : remnants.lacking(feed, around, known);
               if (!known.equals(awaited)) {
@@ -151,6 +156,12 @@ public final class Claims {
                 lift(new Caveat(name, feed.origin));
               }
             });
+  }
+
+  /** Whether a carried replica cannot catch up before its copy. Whatever ends that stirs it. */
+  private static boolean awaitsCopy(Feed feed, Name apex, Heir known) {
+    Listing listing = feed.catalog.get(apex);
+    return listing != null && listing.id() == known.id() && feed.forks.isCarried(apex);
   }
 
   /** Keeps a replica from denying any name until it is followed, and has reached this listing. */

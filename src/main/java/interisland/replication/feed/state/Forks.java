@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +44,29 @@ public final class Forks {
   private final ZoneRows.Marks withdrawn;
   private final ZoneRows.Table<Carried> carried;
 
+  /** The apexes that are not withdrawn. */
+  private final Set<Name> unwithdrawn = new TreeSet<>();
+
   public Forks(FeedRow row, ZoneRows rows) {
     this.row = row;
     apexes = rows.marks(Kind.FORKED, row.forkedPartials);
     draining = rows.table(Kind.DRAINING, Listing.class, row.draining);
     withdrawn = rows.marks(Kind.WITHDRAWN, row.withdrawn);
     carried = rows.table(Kind.CARRIED, Carried.class, row.carried);
+    apexes.all().forEach(this::index);
+  }
+
+  private void index(Name apex) {
+    if (apexes.contains(apex) && !withdrawn.contains(apex)) {
+      unwithdrawn.add(apex);
+    } else {
+      unwithdrawn.remove(apex);
+    }
+  }
+
+  /** The {@link #apexes} that are not withdrawn. It is a live view, only for reading. */
+  public Set<Name> unwithdrawn() {
+    return Collections.unmodifiableSet(unwithdrawn);
   }
 
   public boolean hasNumber(long id) {
@@ -78,11 +96,14 @@ public final class Forks {
 
   /** Returns whether the fork is news. */
   public boolean addApex(Name apex) {
-    return apexes.add(apex);
+    boolean news = apexes.add(apex);
+    index(apex);
+    return news;
   }
 
   public void removeApex(Name apex) {
     apexes.remove(apex);
+    index(apex);
   }
 
   public Set<Name> doubted() {
@@ -104,6 +125,7 @@ public final class Forks {
 
   public void drain(Listing last) {
     apexes.add(last.apex());
+    index(last.apex());
     draining.set(last.apex(), last);
   }
 
@@ -149,12 +171,16 @@ public final class Forks {
 
   /** Returns false if the replica was withdrawn already. */
   public boolean withdraw(Name apex) {
-    return withdrawn.add(apex);
+    boolean news = withdrawn.add(apex);
+    index(apex);
+    return news;
   }
 
   /** Returns false if the replica was not withdrawn. */
   public boolean reinstate(Name apex) {
-    return withdrawn.remove(apex);
+    boolean news = withdrawn.remove(apex);
+    index(apex);
+    return news;
   }
 
   public @Nullable Carried carried(Name apex) {
@@ -181,6 +207,7 @@ public final class Forks {
   /** The replica has been emptied, removed or passed on, so none of this holds for its apex. */
   public void replicaGone(Name apex) {
     apexes.remove(apex);
+    index(apex);
     row.doubted.remove(apex);
     draining.remove(apex);
     row.stoppedTails.remove(apex);

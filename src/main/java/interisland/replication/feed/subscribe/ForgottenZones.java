@@ -29,10 +29,7 @@ public record ForgottenZones(Context context, Registry registry, Replicas replic
     if (feed.incoming.isUnderWay()) {
       return;
     }
-    List<Name> shown =
-        feed.forks.apexes().stream()
-            .filter(apex -> feed.keepsUnlisted(apex) && !feed.forks.isWithdrawn(apex))
-            .toList();
+    List<Name> shown = feed.forks.unwithdrawn().stream().filter(feed::keepsUnlisted).toList();
     if (shown.isEmpty()) {
       feed.inquiries.resetForgotten();
       return;
