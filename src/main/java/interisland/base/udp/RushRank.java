@@ -45,6 +45,7 @@ enum RushRank {
   /** A thread that has not claimed its usual priority, as before a peer's handshake, has none. */
   static Optional<RushRank> of(OwnThread thread) {
     return Stream.of(values())
+        .filter(rank -> !System.getProperty("trial.unranked", "").contains(rank.name()))
         .filter(rank -> rank.usual.isOf(thread) && rank.names.stream().anyMatch(thread::isNamed))
         .findFirst();
   }

@@ -12,6 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 final class WorkerScaler {
   static final int LARGE_BATCH = 192;
 
+  private static final boolean RUSHES = !Boolean.getBoolean("trial.norush");
+
   static final long LINGER_NANOS = 100_000_000;
 
   /** The backlog of a stall clears sooner, and other ranks would only prolong its storm. */
@@ -35,7 +37,7 @@ final class WorkerScaler {
       }
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);
-      if (isRushed(now)) {
+      if (RUSHES && isRushed(now)) {
         rush.note(now);
       }
     }
