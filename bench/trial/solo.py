@@ -10,6 +10,7 @@ import time
 from argparse import Namespace
 from collections import defaultdict
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from statistics import median
 
@@ -23,6 +24,7 @@ from harness.workload import Workload  # noqa: E402
 
 
 def scenario(options, workload, layout):
+    layout = replace(layout, origin=layout.origin[:1])
     return lab.worst_day(options, workload, layout).replace("nodes = 3", "nodes = 1", 1)
 
 

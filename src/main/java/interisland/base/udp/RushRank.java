@@ -56,7 +56,7 @@ enum RushRank {
    * @param workersAreCold whether they gain more from the compiler than from its processor
    */
   ThreadPriority priority(long busyMs, boolean workersAreCold) {
-    if (this == COMPILER && workersAreCold) {
+    if (this == COMPILER && (workersAreCold || Boolean.getBoolean("trial.hot"))) {
       return LOOKUPS;
     }
     return patienceMs > 0 && busyMs >= patienceMs ? usual : rushed;

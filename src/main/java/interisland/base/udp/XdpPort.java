@@ -109,6 +109,15 @@ public final class XdpPort implements AutoCloseable {
     queues.forEach(queue -> queue.keepShort(wanted));
   }
 
+  /** Drops the queries that have waited longer, unread, and returns how many they were. */
+  public int dropOlderThan(long nanos, long now) {
+    int dropped = 0;
+    for (XdpQueue queue : queues) {
+      dropped += queue.dropOlderThan(nanos, now);
+    }
+    return dropped;
+  }
+
   private int keep(int descriptor) {
     descriptors.add(descriptor);
     return descriptor;

@@ -1,5 +1,6 @@
 package interisland.base.udp;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -30,6 +31,10 @@ final class XdpQueue {
   /** A received address has its chunk below this bit, and the frame's offset in that above. */
   private static final int OFFSET_SHIFT = 48;
 
+  private static final long CHUNK_MASK = (1L << OFFSET_SHIFT) - 1;
+  private static final int CACHE_LINE = 64;
+  private static final boolean TOUCH = !Boolean.getBoolean("trial.notouch");
+
   private static final int REPLY_FRAMES = 1024;
 
   /** An odd number of cache lines, as is the stride of queries. */
@@ -53,6 +58,10 @@ final class XdpQueue {
 
   /** Frames for queries that the kernel has not been given. */
   private final long[] withheldFrames;
+
+  /** Keeps the compiler from dropping the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   private int withheld;
   private volatile int toWithhold;
@@ -122,26 +131,68 @@ final class XdpQueue {
    * @return how many nanoseconds ago the last of that arrived, or the largest long if nothing had
    */
   long receive(DatagramBatch batch) {
-    int stamp = 0;
     synchronized (received) {
       int first = received.consumed();
       int count = Math.min(received.produced() - first, batch.room());
       if (count == 0) {
         return Long.MAX_VALUE;
       }
-      for (int i = 0; i < count; i++) {
-        long address = received.address(first + i);
-        long chunk = address & ((1L << OFFSET_SHIFT) - 1);
-        long frame = chunk + (address >>> OFFSET_SHIFT);
-        stamp = memory.get(JAVA_INT_UNALIGNED, frame);
-        Frames.read(memory, frame, received.length(first + i), batch);
-        withheldFrames[withheld++] = chunk;
+      if (TOUCH) {
+        touch(first, count);
       }
-      received.consumeUpTo(first + count);
-      refill();
+      for (int i = 0; i < count; i++) {
+        Frames.read(memory, frame(first + i), received.length(first + i), batch);
+      }
+      long age = age(first + count - 1, System.nanoTime());
+      release(first, count);
+      return age;
     }
-    int age = (int) (System.nanoTime() >> XdpFilter.STAMP_SHIFT) - stamp;
+  }
+
+  /** Drops the frames that are older than this, unread, and returns how many they were. */
+  int dropOlderThan(long nanos, long now) {
+    synchronized (received) {
+      int first = received.consumed();
+      int old = 0;
+      for (int most = received.produced() - first; old < most; ) {
+        int middle = (old + most) >>> 1;
+        if (age(first + middle, now) > nanos) {
+          old = middle + 1;
+        } else {
+          most = middle;
+        }
+      }
+      release(first, old);
+      return old;
+    }
+  }
+
+  /** Another processor wrote the frames. Their cache misses overlap only in so short a loop. */
+  private void touch(int first, int count) {
+    int bytes = 0;
+    for (int i = 0; i < count; i++) {
+      long frame = frame(first + i);
+      bytes += memory.get(JAVA_BYTE, frame) + memory.get(JAVA_BYTE, frame + CACHE_LINE);
+    }
+    touched = bytes;
+  }
+
+  private long frame(int place) {
+    long address = received.address(place);
+    return (address & CHUNK_MASK) + (address >>> OFFSET_SHIFT);
+  }
+
+  private long age(int place, long now) {
+    int age = (int) (now >> XdpFilter.STAMP_SHIFT) - memory.get(JAVA_INT_UNALIGNED, frame(place));
     return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
+  }
+
+  private void release(int first, int count) {
+    for (int i = 0; i < count; i++) {
+      withheldFrames[withheld++] = received.address(first + i) & CHUNK_MASK;
+    }
+    received.consumeUpTo(first + count);
+    refill();
   }
 
   /** The kernel drops a query for which it has no frame. It takes effect as queries are taken. */
