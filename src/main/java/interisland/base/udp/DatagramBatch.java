@@ -1,16 +1,7 @@
 package interisland.base.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Objects;
 
@@ -20,29 +11,29 @@ import java.util.Objects;
  */
 public final class DatagramBatch {
   // struct mmsghdr
-  private static final long HEADER_BYTES = 64;
-  private static final long NAME = 0;
-  private static final long NAME_LENGTH = 8;
-  private static final long VECTORS = 16;
-  private static final long VECTOR_COUNT = 24;
-  private static final long CONTROL = 32;
-  private static final long CONTROL_LENGTH = 40;
-  private static final long RECEIVED = 56;
+  private static final int HEADER_BYTES = 64;
+  private static final int NAME = 0;
+  private static final int NAME_LENGTH = 8;
+  private static final int VECTORS = 16;
+  private static final int VECTOR_COUNT = 24;
+  private static final int CONTROL = 32;
+  private static final int CONTROL_LENGTH = 40;
+  private static final int RECEIVED = 56;
 
   // A slot: a struct iovec, an envelope, then the datagram.
-  private static final long VECTOR_LENGTH = 8;
-  private static final long ENVELOPE = 16;
-  private static final long CONTROL_MESSAGE = ENVELOPE + ReturnAddress.NAME_BYTES;
-  private static final long DATA = CONTROL_MESSAGE + ReturnAddress.CONTROL_BYTES;
+  private static final int VECTOR_LENGTH = 8;
+  private static final int ENVELOPE = 16;
+  private static final int CONTROL_MESSAGE = ENVELOPE + ReturnAddress.NAME_BYTES;
+  private static final int DATA = CONTROL_MESSAGE + ReturnAddress.CONTROL_BYTES;
 
   // struct cmsghdr, holding an in_pktinfo or an in6_pktinfo
-  private static final long LEVEL = 8;
-  private static final long IPV4_INTERFACE = 16;
-  private static final long IPV4_OWN = 20;
-  private static final long IPV4_CONTROL_BYTES = 28;
-  private static final long IPV6_OWN = 16;
-  private static final long IPV6_INTERFACE = 32;
-  private static final long IPV6_CONTROL_BYTES = 36;
+  private static final int LEVEL = 8;
+  private static final int IPV4_INTERFACE = 16;
+  private static final int IPV4_OWN = 20;
+  private static final int IPV4_CONTROL_BYTES = 28;
+  private static final int IPV6_OWN = 16;
+  private static final int IPV6_INTERFACE = 32;
+  private static final int IPV6_CONTROL_BYTES = 36;
   private static final int IPV6_BYTES = 16;
 
   /** The station of a datagram that came through a socket. */
@@ -51,23 +42,23 @@ public final class DatagramBatch {
   private static final int CACHE_LINE = 64;
   private static final int FIRST_SLOTS = 8;
   private static final int GROWTH = 8;
-  private static final ValueLayout.OfChar NETWORK_PORT = JAVA_CHAR.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final ValueLayout.OfInt NETWORK_INT = JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final ValueLayout.OfLong NETWORK_LONG = JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
-  private final MemorySegment headers;
+  private final ByteBuffer headers;
 
   /** The headers of the slots that hold a reply, with no gaps between them. */
-  private final MemorySegment outgoing;
+  private final ByteBuffer outgoing;
 
-  private final long stride;
+  private final int stride;
   private final int capacity;
   private final int maxBytes;
   private int size;
   private int longestReply;
 
   /** Starts with a few slots, and grows when they are filled, so that a quiet node stays small. */
-  private MemorySegment slots = MemorySegment.NULL;
+  private ByteBuffer slots = ByteBuffer.allocate(0);
+
+  /** The same memory, read in network order. */
+  private ByteBuffer network = slots;
 
   private int built;
 
@@ -83,22 +74,24 @@ public final class DatagramBatch {
     this.stations = new long[capacity];
     // An odd number of cache lines, so that the slots do not crowd into a few cache sets.
     this.stride = (Math.ceilDiv(DATA + maxBytes, CACHE_LINE) | 1) * CACHE_LINE;
-    headers = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
-    outgoing = Arena.ofAuto().allocate(capacity * HEADER_BYTES, CACHE_LINE);
+    headers = Buffers.allocate(capacity * HEADER_BYTES, CACHE_LINE);
+    outgoing = Buffers.allocate(capacity * HEADER_BYTES, CACHE_LINE);
     grow();
   }
 
   private void grow() {
     int had = built;
     built = Math.min(capacity, Math.max(FIRST_SLOTS, had * GROWTH));
-    slots = Arena.ofAuto().allocate(built * stride, CACHE_LINE).copyFrom(slots);
+    slots = Buffers.allocate(built * stride, CACHE_LINE).put(0, slots, 0, had * stride);
+    network = slots.duplicate();
+    long first = Buffers.address(slots);
     for (int slot = 0; slot < built; slot++) {
-      long address = slots.address() + slot * stride;
-      headers.set(JAVA_LONG, slot * HEADER_BYTES + NAME, address + ENVELOPE);
-      headers.set(JAVA_LONG, slot * HEADER_BYTES + VECTORS, address);
-      headers.set(JAVA_LONG, slot * HEADER_BYTES + VECTOR_COUNT, 1);
-      headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL, address + CONTROL_MESSAGE);
-      slots.set(JAVA_LONG, slot * stride, address + DATA);
+      long address = first + (long) slot * stride;
+      headers.putLong(slot * HEADER_BYTES + NAME, address + ENVELOPE);
+      headers.putLong(slot * HEADER_BYTES + VECTORS, address);
+      headers.putLong(slot * HEADER_BYTES + VECTOR_COUNT, 1);
+      headers.putLong(slot * HEADER_BYTES + CONTROL, address + CONTROL_MESSAGE);
+      slots.putLong(slot * stride, address + DATA);
     }
     empty(had, built);
   }
@@ -114,7 +107,7 @@ public final class DatagramBatch {
   /** Copies a datagram to the start of an array, and returns its length. */
   public int read(int slot, byte[] into) {
     int length = length(slot);
-    MemorySegment.copy(slots, JAVA_BYTE, slot * stride + DATA, into, 0, length);
+    slots.get(slot * stride + DATA, into, 0, length);
     return length;
   }
 
@@ -128,27 +121,28 @@ public final class DatagramBatch {
   public long senderHigh(int slot) {
     return isIpv4(slot)
         ? 0
-        : slots.get(NETWORK_LONG, slot * stride + ENVELOPE + ReturnAddress.IPV6);
+        : network.getLong(slot * stride + ENVELOPE + ReturnAddress.IPV6);
   }
 
   public long senderLow(int slot) {
-    long name = slot * stride + ENVELOPE;
+    int name = slot * stride + ENVELOPE;
     return isIpv4(slot)
         ? 0xffffL << Integer.SIZE
-            | Integer.toUnsignedLong(slots.get(NETWORK_INT, name + ReturnAddress.IPV4))
-        : slots.get(NETWORK_LONG, name + ReturnAddress.IPV6 + Long.BYTES);
+            | Integer.toUnsignedLong(network.getInt(name + ReturnAddress.IPV4))
+        : network.getLong(name + ReturnAddress.IPV6 + Long.BYTES);
   }
 
   public ReturnAddress envelope(int slot) {
-    long length = ReturnAddress.NAME_BYTES + prepareControl(slot);
-    return new ReturnAddress(slots.asSlice(slot * stride + ENVELOPE, length).toArray(JAVA_BYTE));
+    byte[] bytes = new byte[ReturnAddress.NAME_BYTES + prepareControl(slot)];
+    slots.get(slot * stride + ENVELOPE, bytes);
+    return new ReturnAddress(bytes);
   }
 
   /** Replaces a datagram with its reply. */
   public void reply(int slot, byte[] bytes, int length) {
     Objects.checkFromIndexSize(0, length, maxBytes);
-    MemorySegment.copy(bytes, 0, slots, JAVA_BYTE, slot * stride + DATA, length);
-    slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, length);
+    slots.put(slot * stride + DATA, bytes, 0, length);
+    slots.putLong(slot * stride + VECTOR_LENGTH, length);
     prepareControl(slot);
     replies.set(slot);
     longestReply = Math.max(longestReply, length);
@@ -164,9 +158,9 @@ public final class DatagramBatch {
 
   private void empty(int from, int to) {
     for (int slot = from; slot < to; slot++) {
-      headers.set(JAVA_INT, slot * HEADER_BYTES + NAME_LENGTH, ReturnAddress.NAME_BYTES);
-      headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, ReturnAddress.CONTROL_BYTES);
-      slots.set(JAVA_LONG, slot * stride + VECTOR_LENGTH, maxBytes);
+      headers.putInt(slot * HEADER_BYTES + NAME_LENGTH, ReturnAddress.NAME_BYTES);
+      headers.putLong(slot * HEADER_BYTES + CONTROL_LENGTH, ReturnAddress.CONTROL_BYTES);
+      slots.putLong(slot * stride + VECTOR_LENGTH, maxBytes);
       stations[slot] = NO_STATION;
     }
   }
@@ -191,7 +185,7 @@ public final class DatagramBatch {
     size +=
         Math.max(
             0,
-            Linux.recvmmsg(socket, headers.address() + size * HEADER_BYTES, built - size, flags));
+            Linux.recvmmsg(socket, header(headers, size), built - size, flags));
   }
 
   /** Sends the replies, as a rule with one call. A reply that fails is lost, as on a wire. */
@@ -199,11 +193,7 @@ public final class DatagramBatch {
     int count = 0;
     for (int first = replies.nextSetBit(0); first >= 0; ) {
       int end = replies.nextClearBit(first);
-      MemorySegment.copy(
-          headers,
-          first * HEADER_BYTES,
-          outgoing,
-          count * HEADER_BYTES,
+      outgoing.put(count * HEADER_BYTES, headers, first * HEADER_BYTES,
           (end - first) * HEADER_BYTES);
       count += end - first;
       first = replies.nextSetBit(end);
@@ -211,7 +201,7 @@ public final class DatagramBatch {
     for (int sent = 0; sent < count; ) {
       sent +=
           Math.max(
-              1, Linux.sendmmsg(socket, outgoing.address() + sent * HEADER_BYTES, count - sent));
+              1, Linux.sendmmsg(socket, header(outgoing, sent), count - sent));
     }
     clear();
   }
@@ -223,9 +213,8 @@ public final class DatagramBatch {
     }
     int slot = size++;
     int length = envelope.bytes.length;
-    MemorySegment.copy(envelope.bytes, 0, slots, JAVA_BYTE, slot * stride + ENVELOPE, length);
-    headers.set(
-        JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, length - (long) ReturnAddress.NAME_BYTES);
+    slots.put(slot * stride + ENVELOPE, envelope.bytes);
+    headers.putLong(slot * HEADER_BYTES + CONTROL_LENGTH, length - (long) ReturnAddress.NAME_BYTES);
     reply(slot, bytes, bytes.length);
   }
 
@@ -234,14 +223,14 @@ public final class DatagramBatch {
   }
 
   /** Adds a datagram that came in a frame, and returns its slot. The batch must not be full. */
-  int addFrom(long station, MemorySegment from, long start, int length) {
+  int addFrom(long station, ByteBuffer from, int start, int length) {
     Objects.checkFromIndexSize(0, length, maxBytes);
     if (size == built) {
       grow();
     }
     stations[size] = station;
-    headers.set(JAVA_INT, size * HEADER_BYTES + RECEIVED, length);
-    MemorySegment.copy(from, start, slots, size * stride + DATA, length);
+    headers.putInt(size * HEADER_BYTES + RECEIVED, length);
+    slots.put(size * stride + DATA, from, start, length);
     return size++;
   }
 
@@ -250,40 +239,37 @@ public final class DatagramBatch {
    *
    * @param start where an IP header has its source, and then its destination
    */
-  void setAddresses(int slot, boolean ipv4, char port, MemorySegment from, long start) {
-    long name = slot * stride + ENVELOPE;
-    long control = slot * stride + CONTROL_MESSAGE;
+  void setAddresses(int slot, boolean ipv4, char port, ByteBuffer from, int start) {
+    int name = slot * stride + ENVELOPE;
+    int control = slot * stride + CONTROL_MESSAGE;
     long controlBytes = ipv4 ? IPV4_CONTROL_BYTES : IPV6_CONTROL_BYTES;
-    slots.set(JAVA_SHORT, name, (short) (ipv4 ? Linux.AF_INET : Linux.AF_INET6));
-    slots.set(NETWORK_PORT, name + ReturnAddress.PORT, port);
-    headers.set(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH, controlBytes);
-    slots.set(JAVA_LONG, control, controlBytes);
+    slots.putShort(name, (short) (ipv4 ? Linux.AF_INET : Linux.AF_INET6));
+    network.putChar(name + ReturnAddress.PORT, port);
+    headers.putLong(slot * HEADER_BYTES + CONTROL_LENGTH, controlBytes);
+    slots.putLong(control, controlBytes);
     if (ipv4) {
-      slots.set(JAVA_LONG, control + LEVEL, Linux.pair(Linux.IPPROTO_IP, Linux.IP_PKTINFO));
-      slots.set(JAVA_INT, name + ReturnAddress.IPV4, from.get(JAVA_INT_UNALIGNED, start));
-      slots.set(JAVA_INT, control + IPV4_OWN, from.get(JAVA_INT_UNALIGNED, start + Integer.BYTES));
+      slots.putLong(control + LEVEL, Linux.pair(Linux.IPPROTO_IP, Linux.IP_PKTINFO));
+      network.putInt(name + ReturnAddress.IPV4, from.getInt(start));
+      network.putInt(control + IPV4_OWN, from.getInt(start + Integer.BYTES));
     } else {
-      slots.set(JAVA_LONG, control + LEVEL, Linux.pair(Linux.IPPROTO_IPV6, Linux.IPV6_PKTINFO));
-      slots.set(JAVA_INT, name + ReturnAddress.FLOW, 0);
-      slots.set(JAVA_INT, name + ReturnAddress.SCOPE, 0);
-      MemorySegment.copy(from, start, slots, name + ReturnAddress.IPV6, IPV6_BYTES);
-      MemorySegment.copy(from, start + IPV6_BYTES, slots, control + IPV6_OWN, IPV6_BYTES);
+      slots.putLong(control + LEVEL, Linux.pair(Linux.IPPROTO_IPV6, Linux.IPV6_PKTINFO));
+      slots.putInt(name + ReturnAddress.FLOW, 0);
+      slots.putInt(name + ReturnAddress.SCOPE, 0);
+      slots.put(name + ReturnAddress.IPV6, from, start, IPV6_BYTES);
+      slots.put(control + IPV6_OWN, from, start + IPV6_BYTES, IPV6_BYTES);
     }
   }
 
   /** Writes what {@link #setAddresses} read, the other way round. */
-  void copyReplyAddresses(int slot, MemorySegment to, long start) {
-    long name = slot * stride + ENVELOPE;
-    long control = slot * stride + CONTROL_MESSAGE;
+  void copyReplyAddresses(int slot, ByteBuffer to, int start) {
+    int name = slot * stride + ENVELOPE;
+    int control = slot * stride + CONTROL_MESSAGE;
     if (isIpv4(slot)) {
-      int own = slots.get(JAVA_INT, control + IPV4_OWN);
-      to.set(
-          ValueLayout.JAVA_LONG_UNALIGNED,
-          start,
-          Linux.pair(own, slots.get(JAVA_INT, name + ReturnAddress.IPV4)));
+      to.putInt(start, network.getInt(control + IPV4_OWN));
+      to.putInt(start + Integer.BYTES, network.getInt(name + ReturnAddress.IPV4));
     } else {
-      MemorySegment.copy(slots, control + IPV6_OWN, to, start, IPV6_BYTES);
-      MemorySegment.copy(slots, name + ReturnAddress.IPV6, to, start + IPV6_BYTES, IPV6_BYTES);
+      to.put(start, slots, control + IPV6_OWN, IPV6_BYTES);
+      to.put(start + IPV6_BYTES, slots, name + ReturnAddress.IPV6, IPV6_BYTES);
     }
   }
 
@@ -292,7 +278,7 @@ public final class DatagramBatch {
   }
 
   public char senderPort(int slot) {
-    return slots.get(NETWORK_PORT, slot * stride + ENVELOPE + ReturnAddress.PORT);
+    return network.getChar(slot * stride + ENVELOPE + ReturnAddress.PORT);
   }
 
   /** The first slot from this one on that holds a reply, or -1. */
@@ -301,11 +287,11 @@ public final class DatagramBatch {
   }
 
   int replyLength(int slot) {
-    return (int) slots.get(JAVA_LONG, slot * stride + VECTOR_LENGTH);
+    return (int) slots.getLong(slot * stride + VECTOR_LENGTH);
   }
 
-  void copyReply(int slot, MemorySegment to, long start) {
-    MemorySegment.copy(slots, slot * stride + DATA, to, start, replyLength(slot));
+  void copyReply(int slot, ByteBuffer to, int start) {
+    to.put(start, slots, slot * stride + DATA, replyLength(slot));
   }
 
   void forgetReply(int slot) {
@@ -313,21 +299,25 @@ public final class DatagramBatch {
   }
 
   /** Keeps the address that was asked as the source, but leaves the interface to the routes. */
-  private long prepareControl(int slot) {
-    long length = headers.get(JAVA_LONG, slot * HEADER_BYTES + CONTROL_LENGTH);
+  private int prepareControl(int slot) {
+    int length = (int) headers.getLong(slot * HEADER_BYTES + CONTROL_LENGTH);
     if (length > 0) {
-      long message = slot * stride + CONTROL_MESSAGE;
-      boolean ipv4 = slots.get(JAVA_INT, message + LEVEL) == Linux.IPPROTO_IP;
-      slots.set(JAVA_INT, message + (ipv4 ? IPV4_INTERFACE : IPV6_INTERFACE), 0);
+      int message = slot * stride + CONTROL_MESSAGE;
+      boolean ipv4 = slots.getInt(message + LEVEL) == Linux.IPPROTO_IP;
+      slots.putInt(message + (ipv4 ? IPV4_INTERFACE : IPV6_INTERFACE), 0);
     }
     return length;
   }
 
+  private static long header(ByteBuffer all, int slot) {
+    return Buffers.address(all) + (long) slot * HEADER_BYTES;
+  }
+
   private int length(int slot) {
-    return headers.get(JAVA_INT, slot * HEADER_BYTES + RECEIVED);
+    return headers.getInt(slot * HEADER_BYTES + RECEIVED);
   }
 
   boolean isIpv4(int slot) {
-    return slots.get(JAVA_SHORT, slot * stride + ENVELOPE) == Linux.AF_INET;
+    return slots.getShort(slot * stride + ENVELOPE) == Linux.AF_INET;
   }
 }

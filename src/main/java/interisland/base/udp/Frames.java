@@ -1,17 +1,13 @@
 package interisland.base.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.nio.ByteOrder.BIG_ENDIAN;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 
 /**
  * Turns the Ethernet frames that {@link XdpFilter} takes into a batch's datagrams, and its replies
- * into frames. Checksums are read by whole words, so memory must go on for 8 bytes past a frame.
+ * into frames. Checksums are read by whole words, so memory must go on for 8 bytes past a frame. It must
+ * have network order.
  */
 final class Frames {
   /** Room for the longest name, with EDNS and a cookie, over IPv6. */
@@ -54,21 +50,18 @@ final class Frames {
   private static final int HOPS = 64;
   private static final int SOUND = 0xffff;
 
-  private static final ValueLayout.OfChar SHORT = JAVA_CHAR_UNALIGNED.withOrder(BIG_ENDIAN);
-  private static final ValueLayout.OfInt INT = JAVA_INT_UNALIGNED.withOrder(BIG_ENDIAN);
-  private static final ValueLayout.OfLong LONG = JAVA_LONG_UNALIGNED.withOrder(BIG_ENDIAN);
 
   private Frames() {}
 
   /** Adds a frame's datagram to a batch, unless a length or a checksum is wrong. */
-  static void read(MemorySegment memory, long frame, int frameBytes, DatagramBatch batch) {
-    boolean ipv4 = memory.get(SHORT, frame + ETHER_TYPE) == ETHER_IPV4;
+  static void read(ByteBuffer memory, int frame, int frameBytes, DatagramBatch batch) {
+    boolean ipv4 = memory.getChar(frame + ETHER_TYPE) == ETHER_IPV4;
     int udp = ipv4 ? IPV4_UDP : IPV6_UDP;
     int end =
         ipv4
-            ? IP + memory.get(SHORT, frame + IPV4_LENGTH)
-            : udp + memory.get(SHORT, frame + IPV6_LENGTH);
-    int length = memory.get(SHORT, frame + udp + UDP_LENGTH);
+            ? IP + memory.getChar(frame + IPV4_LENGTH)
+            : udp + memory.getChar(frame + IPV6_LENGTH);
+    int length = memory.getChar(frame + udp + UDP_LENGTH);
     if (end > frameBytes
         || length < UDP_BYTES
         || udp + length > end
@@ -77,18 +70,18 @@ final class Frames {
     }
     int source = ipv4 ? IPV4_SOURCE : IPV6_SOURCE;
     long pseudoHeader = sum(memory, frame + source, udp - source) + PROTOCOL_UDP + length;
-    int checksum = memory.get(SHORT, frame + udp + UDP_CHECKSUM);
+    int checksum = memory.getChar(frame + udp + UDP_CHECKSUM);
     // A virtual interface delivers the part of the sum that a sender leaves for a card to finish.
     if (checksum == fold(pseudoHeader)
         || (ipv4 && checksum == 0)
         || fold(pseudoHeader + sum(memory, frame + udp, length)) == SOUND) {
       int slot =
           batch.addFrom(
-              memory.get(LONG, frame + SOURCE_STATION) >>> Short.SIZE,
+              memory.getLong(frame + SOURCE_STATION) >>> Short.SIZE,
               memory,
               frame + udp + UDP_BYTES,
               length - UDP_BYTES);
-      batch.setAddresses(slot, ipv4, memory.get(SHORT, frame + udp), memory, frame + source);
+      batch.setAddresses(slot, ipv4, memory.getChar(frame + udp), memory, frame + source);
     }
   }
 
@@ -104,8 +97,8 @@ final class Frames {
       long ownStation,
       int port,
       IntSupplier ids,
-      MemorySegment memory,
-      long frame) {
+      ByteBuffer memory,
+      int frame) {
     boolean ipv4 = batch.isIpv4(slot);
     int source = ipv4 ? IPV4_SOURCE : IPV6_SOURCE;
     int udp = ipv4 ? IPV4_UDP : IPV6_UDP;
@@ -113,9 +106,8 @@ final class Frames {
     batch.copyReply(slot, memory, frame + udp + UDP_BYTES);
     batch.copyReplyAddresses(slot, memory, frame + source);
     long addresses = sum(memory, frame + source, udp - source);
-    memory.set(LONG, frame, batch.station(slot) << Short.SIZE);
-    memory.set(
-        LONG, frame + SOURCE_STATION, ownStation << Short.SIZE | (ipv4 ? ETHER_IPV4 : ETHER_IPV6));
+    memory.putLong(frame, batch.station(slot) << Short.SIZE);
+    memory.putLong(frame + SOURCE_STATION, ownStation << Short.SIZE | (ipv4 ? ETHER_IPV4 : ETHER_IPV6));
     if (ipv4) {
       long start = (long) IPV4_WITHOUT_OPTIONS << 24 | (udp - IP + length);
       int hops = HOPS << 8 | PROTOCOL_UDP;
@@ -123,30 +115,28 @@ final class Frames {
           batch.replyLength(slot) <= SharedPort.MAX_UNFRAGMENTED_BYTES
               ? DO_NOT_FRAGMENT
               : (long) ids.getAsInt() << Short.SIZE;
-      memory.set(LONG, frame + IP, start << Integer.SIZE | idAndFlags);
-      memory.set(
-          INT,
-          frame + IPV4_HOPS,
+      memory.putLong(frame + IP, start << Integer.SIZE | idAndFlags);
+      memory.putInt(frame + IPV4_HOPS,
           hops << Short.SIZE | (SOUND - fold(start + idAndFlags + hops + addresses)));
     } else {
-      memory.set(LONG, frame + IP, 6L << 60 | (long) length << 16 | PROTOCOL_UDP << 8 | HOPS);
+      memory.putLong(frame + IP, 6L << 60 | (long) length << 16 | PROTOCOL_UDP << 8 | HOPS);
     }
     long header = (long) port << 48 | (long) batch.senderPort(slot) << 32 | (long) length << 16;
     long body = sum(memory, frame + udp + UDP_BYTES, length - UDP_BYTES);
     int checksum = SOUND - fold(addresses + PROTOCOL_UDP + length + halves(header) + body);
     // Zero would mean that there is no checksum.
-    memory.set(LONG, frame + udp, header | (checksum == 0 ? SOUND : checksum));
+    memory.putLong(frame + udp, header | (checksum == 0 ? SOUND : checksum));
     return udp + length;
   }
 
   /** The Internet checksum's sum (RFC 1071), not yet folded. */
-  private static long sum(MemorySegment memory, long start, int length) {
+  private static long sum(ByteBuffer memory, int start, int length) {
     long sum = 0;
     int done = 0;
     for (; done + Long.BYTES <= length; done += Long.BYTES) {
-      sum += halves(memory.get(LONG, start + done));
+      sum += halves(memory.getLong(start + done));
     }
-    return sum + halves(memory.get(LONG, start + done) & ~(-1L >>> ((length - done) * Byte.SIZE)));
+    return sum + halves(memory.getLong(start + done) & ~(-1L >>> ((length - done) * Byte.SIZE)));
   }
 
   private static long halves(long word) {

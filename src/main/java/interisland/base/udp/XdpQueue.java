@@ -1,13 +1,13 @@
 package interisland.base.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import interisland.base.udp.XdpRing.Kind;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /**
@@ -49,7 +49,7 @@ final class XdpQueue {
   private final int maxReplyBytes;
 
   /** The frames of replies, and then those of queries. */
-  private final MemorySegment memory;
+  private final ByteBuffer memory;
 
   /** This ring's lock also guards {@link #toFill} and the withheld frames. */
   private final XdpRing received;
@@ -83,14 +83,14 @@ final class XdpQueue {
         mtu >= Frames.MAX_REPLY_PACKET_BYTES
             ? Frames.MAX_REPLY_BYTES
             : SharedPort.MAX_UNFRAGMENTED_BYTES;
-    long firstQuery = (long) REPLY_FRAMES * REPLY_STRIDE;
-    long bytes = firstQuery + (long) queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
+    int firstQuery = REPLY_FRAMES * REPLY_STRIDE;
+    int bytes = firstQuery + queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
     int page = Linux.call("getpagesize");
-    memory = Arena.ofAuto().allocate(Math.ceilDiv(bytes, page) * page, page);
+    memory = Buffers.allocate(Math.ceilDiv(bytes, page) * page, page).order(ByteOrder.BIG_ENDIAN);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment area =
           arena.allocateFrom(
-              JAVA_LONG, memory.address(), memory.byteSize(), CHUNK_BYTES, UNALIGNED_CHUNKS);
+              JAVA_LONG, Buffers.address(memory), memory.capacity(), CHUNK_BYTES, UNALIGNED_CHUNKS);
       Linux.call(
           "setsockopt", descriptor, XdpRing.SOL_XDP, XDP_UMEM_REG, area.address(), area.byteSize());
     }
@@ -171,19 +171,19 @@ final class XdpQueue {
   private void touch(int first, int count) {
     int bytes = 0;
     for (int i = 0; i < count; i++) {
-      long frame = frame(first + i);
-      bytes += memory.get(JAVA_BYTE, frame) + memory.get(JAVA_BYTE, frame + CACHE_LINE);
+      int frame = frame(first + i);
+      bytes += memory.get(frame) + memory.get(frame + CACHE_LINE);
     }
     touched = bytes;
   }
 
-  private long frame(int place) {
+  private int frame(int place) {
     long address = received.address(place);
-    return (address & CHUNK_MASK) + (address >>> OFFSET_SHIFT);
+    return (int) ((address & CHUNK_MASK) + (address >>> OFFSET_SHIFT));
   }
 
   private long age(int place, long now) {
-    int age = (int) (now >> XdpFilter.STAMP_SHIFT) - memory.get(JAVA_INT_UNALIGNED, frame(place));
+    int age = (int) (now >> XdpFilter.STAMP_SHIFT) - Integer.reverseBytes(memory.getInt(frame(place)));
     return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
   }
 
@@ -220,7 +220,7 @@ final class XdpQueue {
       for (int slot = batch.nextReply(0); slot >= 0 && free > 0; slot = batch.nextReply(slot + 1)) {
         if (batch.station(slot) != DatagramBatch.NO_STATION
             && batch.replyLength(slot) <= maxReplyBytes) {
-          long frame = freeFrames[--free];
+          int frame = (int) freeFrames[--free];
           toSend.setAddress(next, frame);
           toSend.setLength(next++, Frames.write(batch, slot, station, port, ids, memory, frame));
           batch.forgetReply(slot);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 
 /**
  * One of the four rings that an AF_XDP socket shares with the kernel. This process is either its
@@ -41,13 +42,14 @@ final class XdpRing {
   private final MemorySegment memory;
   private final long producer;
   private final long consumer;
-  private final long entries;
-  private final long entryBytes;
+  private final ByteBuffer entries;
+  private final int entryBytes;
   private final int mask;
 
   /** The size must be a power of two. */
   XdpRing(int socket, Kind kind, int size) throws IOException {
     UdpSocket.set(socket, SOL_XDP, kind.option, size);
+    long start;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment offsets = arena.allocate(JAVA_LONG, (long) OFFSET_WORDS * Kind.values().length);
       long length = arena.allocateFrom(JAVA_INT, (int) offsets.byteSize()).address();
@@ -55,11 +57,12 @@ final class XdpRing {
       long first = (long) OFFSET_WORDS * kind.place;
       producer = offsets.getAtIndex(JAVA_LONG, first);
       consumer = offsets.getAtIndex(JAVA_LONG, first + 1);
-      entries = offsets.getAtIndex(JAVA_LONG, first + 2);
+      start = offsets.getAtIndex(JAVA_LONG, first + 2);
     }
-    entryBytes = (long) kind.entryWords * Long.BYTES;
+    entryBytes = kind.entryWords * Long.BYTES;
     mask = size - 1;
-    memory = Linux.mapShared(socket, kind.page, entries + size * entryBytes);
+    memory = Linux.mapShared(socket, kind.page, start + (long) size * entryBytes);
+    entries = Buffers.of(memory.asSlice(start));
   }
 
   int produced() {
@@ -79,19 +82,19 @@ final class XdpRing {
   }
 
   long address(int count) {
-    return memory.get(JAVA_LONG, entry(count));
+    return entries.getLong(entry(count));
   }
 
   int length(int count) {
-    return memory.get(JAVA_INT, entry(count) + Long.BYTES);
+    return entries.getInt(entry(count) + Long.BYTES);
   }
 
   void setAddress(int count, long address) {
-    memory.set(JAVA_LONG, entry(count), address);
+    entries.putLong(entry(count), address);
   }
 
   void setLength(int count, int length) {
-    memory.set(JAVA_INT, entry(count) + Long.BYTES, length);
+    entries.putInt(entry(count) + Long.BYTES, length);
   }
 
   /** Nothing may use the ring afterwards. */
@@ -99,7 +102,7 @@ final class XdpRing {
     Linux.call("munmap", memory.address(), memory.byteSize());
   }
 
-  private long entry(int count) {
-    return entries + (count & mask) * entryBytes;
+  private int entry(int count) {
+    return (count & mask) * entryBytes;
   }
 }
