@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One follower of each of several labs takes a steady load in turn, on the same two cores.
+"""A follower of each of two labs takes half of a load, both at once on the same two cores.
 
 A variant is NAME=CHECKOUT[,JVM OPTION...]. It needs seven processors.
 """
@@ -8,11 +8,9 @@ import os
 import sys
 import time
 from argparse import Namespace
-from collections import defaultdict
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
-from statistics import median
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
@@ -33,6 +31,7 @@ def run():
     command.add_lab_options(parser)
     network.add_options(parser)
     parser.add_argument("variants", nargs="+")
+    parser.add_argument("--pairs", nargs="+", metavar="NAME/NAME")
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--seconds", type=int, default=6)
     options = parser.parse_args()
@@ -41,7 +40,6 @@ def run():
     layout = Layout([cpus[:2], cpus[2:4], cpus[2:4]], cpus[4:], [cpus[2:]], cpus)
     asked = workload_options(workload, options.uniform)
     del asked["edits"]
-    seen = defaultdict(lambda: defaultdict(list))
     with ExitStack() as stack:
         servers = {}
         for variant in options.variants:
@@ -61,37 +59,35 @@ def run():
             servers[name] = up.servers()[0]
             note(f"{name} is up: {servers[name]}")
 
-        def prepared(name):
-            return network.Network().load(
+        for turn, pair in enumerate(options.pairs * options.rounds):
+            both = [servers[name] for name in pair.split("/")]
+            warm = 20 if turn < len(options.pairs) else 4
+            with network.Network().load(
                 layout.load,
-                **asked,
-                target=[servers[name].dns],
+                **asked | {"seed": turn},
+                target=[each.dns for each in both],
                 rate=options.rate,
                 threads=len(layout.load),
                 spin=True,
                 attempts=ATTEMPTS,
                 miss_sources=workload.hosts,
-            )
-
-        for turn, name in enumerate([*servers] * (options.rounds + 1)):
-            warm = 15 if turn < len(servers) else 2
-            asked["seed"] = turn
-            with prepared(name) as load:
+            ) as load:
                 load.start()
                 load.sleep_until(warm)
-                meter = ThreadMeter([servers[name]])
+                meters = [ThreadMeter([each]) for each in both]
                 load.sleep_until(warm + options.seconds - 0.2)
-                cpu = meter.figures()
+                seen = [meter.figures() for meter in meters]
                 figures = load.stop(warm).figures()
             assert not figures["wrong_answers"] and not figures["older_serials"]
-            row = {"all": cpu["survivor_cpu"], "dns": cpu["thread_cpu"]["dns"]}
-            row |= {"java": cpu["thread_user_cpu"]["dns"], "runs": cpu["thread_runs"]["dns"]}
-            row |= {"p50": figures["p50_ms"], "late": figures["worst_window_late_percent"]}
-            print(name, row, figures["generator_kept_up"], cpu["thread_cpu"], flush=True)
-            for key, value in row.items():
-                seen[name][key] += [value] * (turn >= len(servers))
-    for name, row in seen.items():
-        print(name, {key: round(median(values), 1) for key, values in row.items()}, row["dns"])
+            print(
+                pair,
+                "dns", [each["thread_cpu"]["dns"] for each in seen],
+                "java", [each["thread_user_cpu"]["dns"] for each in seen],
+                "C2", [each["thread_cpu"].get("C2 CompilerThre") for each in seen],
+                "all", [each["survivor_cpu"] for each in seen],
+                figures["worst_window_late_percent"], figures["generator_kept_up"],
+                flush=True,
+            )  # fmt: skip
     return True
 
 

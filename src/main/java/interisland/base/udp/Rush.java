@@ -46,6 +46,7 @@ public final class Rush implements AutoCloseable {
   private volatile long endsAt = System.nanoTime();
   private volatile long behindUntil = endsAt;
   private volatile BooleanSupplier level = () -> false;
+  private volatile boolean overloaded;
   private volatile boolean resting;
   private volatile boolean closed;
 
@@ -76,9 +77,14 @@ public final class Rush implements AutoCloseable {
     thread.start();
   }
 
-  /** A worker has taken so many queries. Any thread may call. */
-  public void count(int queries) {
+  /**
+   * A worker will answer so many queries. Any thread may call.
+   *
+   * @param dropping whether others are being dropped
+   */
+  public void count(int queries, boolean dropping) {
     lookups.add(queries);
+    overloaded = dropping;
   }
 
   /** A worker has found many queries waiting. Any thread may call. */
@@ -156,7 +162,8 @@ public final class Rush implements AutoCloseable {
 
   /**
    * Slow code takes long over a lookup, and longer than the kernel does. The first alone is true of
-   * any slow machine, and the second of AF_XDP. It matters only if it takes much of a core.
+   * any slow machine, and the second of AF_XDP. It matters only if it takes much of a core, or in an
+   * overload, when the kernel may leave the workers less than that.
    */
   private void judgeWorkers() {
     long user = -userTicks;
@@ -172,7 +179,7 @@ public final class Rush implements AutoCloseable {
       cold =
           userNanos > SLOW_LOOKUP_NANOS * lookups.sumThenReset()
               && user > system
-              && userNanos > (now - judgedAt) / 3;
+              && (overloaded || userNanos > (now - judgedAt) / 3);
       judgedAt = now;
       userTicks += user;
       systemTicks += system;

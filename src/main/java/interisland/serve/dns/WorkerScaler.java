@@ -30,7 +30,6 @@ final class WorkerScaler {
 
   /** Hears of each batch that a worker takes. */
   void took(int queries, long now) {
-    rush.count(queries);
     if (queries >= LARGE_BATCH) {
       if (now - neededUntil >= 0) {
         neededSince = now;
