@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 
 /**
  * Native memory that is touched for each datagram. It is reached through a buffer, since a segment
- * is many times slower until the optimising compiler has had its turn. See journal/cold-frames.md.
+ * is slower until the optimising compiler has had its turn. See journal/cold-frames.md.
  */
 final class Buffers {
   private Buffers() {}

@@ -1,6 +1,5 @@
 package interisland.base.udp;
 
-
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Objects;
@@ -119,9 +118,7 @@ public final class DatagramBatch {
 
   /** The first half of the sender's address as IPv6, to which IPv4 is mapped. */
   public long senderHigh(int slot) {
-    return isIpv4(slot)
-        ? 0
-        : network.getLong(slot * stride + ENVELOPE + ReturnAddress.IPV6);
+    return isIpv4(slot) ? 0 : network.getLong(slot * stride + ENVELOPE + ReturnAddress.IPV6);
   }
 
   public long senderLow(int slot) {
@@ -182,10 +179,7 @@ public final class DatagramBatch {
   }
 
   private void fill(int socket, int flags) {
-    size +=
-        Math.max(
-            0,
-            Linux.recvmmsg(socket, header(headers, size), built - size, flags));
+    size += Math.max(0, Linux.recvmmsg(socket, header(headers, size), built - size, flags));
   }
 
   /** Sends the replies, as a rule with one call. A reply that fails is lost, as on a wire. */
@@ -193,15 +187,13 @@ public final class DatagramBatch {
     int count = 0;
     for (int first = replies.nextSetBit(0); first >= 0; ) {
       int end = replies.nextClearBit(first);
-      outgoing.put(count * HEADER_BYTES, headers, first * HEADER_BYTES,
-          (end - first) * HEADER_BYTES);
+      outgoing.put(
+          count * HEADER_BYTES, headers, first * HEADER_BYTES, (end - first) * HEADER_BYTES);
       count += end - first;
       first = replies.nextSetBit(end);
     }
     for (int sent = 0; sent < count; ) {
-      sent +=
-          Math.max(
-              1, Linux.sendmmsg(socket, header(outgoing, sent), count - sent));
+      sent += Math.max(1, Linux.sendmmsg(socket, header(outgoing, sent), count - sent));
     }
     clear();
   }

@@ -1,13 +1,12 @@
 package interisland.base.udp;
 
-
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
 
 /**
  * Turns the Ethernet frames that {@link XdpFilter} takes into a batch's datagrams, and its replies
- * into frames. Checksums are read by whole words, so memory must go on for 8 bytes past a frame. It must
- * have network order.
+ * into frames. Checksums are read by whole words, so memory must go on for 8 bytes past a frame. It
+ * must have network order.
  */
 final class Frames {
   /** Room for the longest name, with EDNS and a cookie, over IPv6. */
@@ -50,7 +49,6 @@ final class Frames {
   private static final int HOPS = 64;
   private static final int SOUND = 0xffff;
 
-
   private Frames() {}
 
   /** Adds a frame's datagram to a batch, unless a length or a checksum is wrong. */
@@ -58,9 +56,7 @@ final class Frames {
     boolean ipv4 = memory.getChar(frame + ETHER_TYPE) == ETHER_IPV4;
     int udp = ipv4 ? IPV4_UDP : IPV6_UDP;
     int end =
-        ipv4
-            ? IP + memory.getChar(frame + IPV4_LENGTH)
-            : udp + memory.getChar(frame + IPV6_LENGTH);
+        ipv4 ? IP + memory.getChar(frame + IPV4_LENGTH) : udp + memory.getChar(frame + IPV6_LENGTH);
     int length = memory.getChar(frame + udp + UDP_LENGTH);
     if (end > frameBytes
         || length < UDP_BYTES
@@ -107,7 +103,8 @@ final class Frames {
     batch.copyReplyAddresses(slot, memory, frame + source);
     long addresses = sum(memory, frame + source, udp - source);
     memory.putLong(frame, batch.station(slot) << Short.SIZE);
-    memory.putLong(frame + SOURCE_STATION, ownStation << Short.SIZE | (ipv4 ? ETHER_IPV4 : ETHER_IPV6));
+    memory.putLong(
+        frame + SOURCE_STATION, ownStation << Short.SIZE | (ipv4 ? ETHER_IPV4 : ETHER_IPV6));
     if (ipv4) {
       long start = (long) IPV4_WITHOUT_OPTIONS << 24 | (udp - IP + length);
       int hops = HOPS << 8 | PROTOCOL_UDP;
@@ -116,7 +113,8 @@ final class Frames {
               ? DO_NOT_FRAGMENT
               : (long) ids.getAsInt() << Short.SIZE;
       memory.putLong(frame + IP, start << Integer.SIZE | idAndFlags);
-      memory.putInt(frame + IPV4_HOPS,
+      memory.putInt(
+          frame + IPV4_HOPS,
           hops << Short.SIZE | (SOUND - fold(start + idAndFlags + hops + addresses)));
     } else {
       memory.putLong(frame + IP, 6L << 60 | (long) length << 16 | PROTOCOL_UDP << 8 | HOPS);

@@ -162,8 +162,8 @@ public final class Rush implements AutoCloseable {
 
   /**
    * Slow code takes long over a lookup, and longer than the kernel does. The first alone is true of
-   * any slow machine, and the second of AF_XDP. It matters only if it takes much of a core, or in an
-   * overload, when the kernel may leave the workers less than that.
+   * any slow machine, and the second of AF_XDP. It matters only if it takes much of a core, or in
+   * an overload, when the kernel may leave the workers less than that.
    */
   private void judgeWorkers() {
     long user = -userTicks;

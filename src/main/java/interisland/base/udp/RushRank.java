@@ -45,7 +45,6 @@ enum RushRank {
   /** A thread that has not claimed its usual priority, as before a peer's handshake, has none. */
   static Optional<RushRank> of(OwnThread thread) {
     return Stream.of(values())
-        .filter(rank -> !System.getProperty("trial.unranked", "").contains(rank.name()))
         .filter(rank -> rank.usual.isOf(thread) && rank.names.stream().anyMatch(thread::isNamed))
         .findFirst();
   }
@@ -56,7 +55,7 @@ enum RushRank {
    * @param workersAreCold whether they gain more from the compiler than from its processor
    */
   ThreadPriority priority(long busyMs, boolean workersAreCold) {
-    if (this == COMPILER && (workersAreCold || Boolean.getBoolean("trial.hot"))) {
+    if (this == COMPILER && workersAreCold) {
       return LOOKUPS;
     }
     return patienceMs > 0 && busyMs >= patienceMs ? usual : rushed;

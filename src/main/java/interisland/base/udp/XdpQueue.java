@@ -32,8 +32,6 @@ final class XdpQueue {
   private static final int OFFSET_SHIFT = 48;
 
   private static final long CHUNK_MASK = (1L << OFFSET_SHIFT) - 1;
-  private static final int CACHE_LINE = 64;
-  private static final boolean TOUCH = !Boolean.getBoolean("trial.notouch");
 
   private static final int REPLY_FRAMES = 1024;
 
@@ -58,10 +56,6 @@ final class XdpQueue {
 
   /** Frames for queries that the kernel has not been given. */
   private final long[] withheldFrames;
-
-  /** Keeps the compiler from dropping the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private int touched;
 
   private int withheld;
   private volatile int toWithhold;
@@ -137,9 +131,6 @@ final class XdpQueue {
       if (count == 0) {
         return Long.MAX_VALUE;
       }
-      if (TOUCH) {
-        touch(first, count);
-      }
       for (int i = 0; i < count; i++) {
         Frames.read(memory, frame(first + i), received.length(first + i), batch);
       }
@@ -167,23 +158,14 @@ final class XdpQueue {
     }
   }
 
-  /** Another processor wrote the frames. Their cache misses overlap only in so short a loop. */
-  private void touch(int first, int count) {
-    int bytes = 0;
-    for (int i = 0; i < count; i++) {
-      int frame = frame(first + i);
-      bytes += memory.get(frame) + memory.get(frame + CACHE_LINE);
-    }
-    touched = bytes;
-  }
-
   private int frame(int place) {
     long address = received.address(place);
     return (int) ((address & CHUNK_MASK) + (address >>> OFFSET_SHIFT));
   }
 
   private long age(int place, long now) {
-    int age = (int) (now >> XdpFilter.STAMP_SHIFT) - Integer.reverseBytes(memory.getInt(frame(place)));
+    int age =
+        (int) (now >> XdpFilter.STAMP_SHIFT) - Integer.reverseBytes(memory.getInt(frame(place)));
     return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
   }
 

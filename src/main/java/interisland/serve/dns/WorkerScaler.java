@@ -12,8 +12,6 @@ import java.util.concurrent.locks.LockSupport;
 final class WorkerScaler {
   static final int LARGE_BATCH = 192;
 
-  private static final boolean RUSHES = !Boolean.getBoolean("trial.norush");
-
   static final long LINGER_NANOS = 100_000_000;
 
   /** The backlog of a stall clears sooner, and other ranks would only prolong its storm. */
@@ -36,7 +34,7 @@ final class WorkerScaler {
       }
       neededUntil = now + LINGER_NANOS;
       threads.forEach(LockSupport::unpark);
-      if (RUSHES && isRushed(now)) {
+      if (isRushed(now)) {
         rush.note(now);
       }
     }

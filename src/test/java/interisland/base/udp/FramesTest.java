@@ -1,10 +1,7 @@
 package interisland.base.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -38,8 +35,7 @@ class FramesTest {
       byte[] reply = bytes(round % (Frames.MAX_REPLY_BYTES + 1));
       batch.reply(0, reply, reply.length);
       byte[] memory = bytes(1344);
-      int length =
-          Frames.write(batch, 0, SERVER, 53, () -> PACKET_ID, MemorySegment.ofArray(memory), 0);
+      int length = Frames.write(batch, 0, SERVER, 53, () -> PACKET_ID, ByteBuffer.wrap(memory), 0);
       assertThat(Arrays.copyOf(memory, length))
           .isEqualTo(frame(SERVER, CLIENT, server, client, 53, port, reply));
     }
@@ -74,12 +70,9 @@ class FramesTest {
 
   /** What follows a frame in memory is left over from others. */
   private boolean read(byte[] frame) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment memory = arena.allocateFrom(JAVA_BYTE, bytes(frame.length + 8));
-      batch.clear();
-      Frames.read(memory.copyFrom(MemorySegment.ofArray(frame)), 0, frame.length, batch);
-      return batch.size() == 1;
-    }
+    batch.clear();
+    Frames.read(ByteBuffer.wrap(bytes(frame.length + 8)).put(frame), 0, frame.length, batch);
+    return batch.size() == 1;
   }
 
   private static byte[] frame(

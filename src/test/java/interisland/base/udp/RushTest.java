@@ -30,6 +30,7 @@ class RushTest {
   private volatile boolean behind;
   private volatile boolean ended;
   private int lookupsEachLook;
+  private boolean dropping;
 
   @BeforeEach
   void start() throws Exception {
@@ -130,6 +131,14 @@ class RushTest {
   }
 
   @Test
+  void andInAnOverloadThatLeavesThemLittleOfACore() throws Exception {
+    int compiler = thread("C2 CompilerThread", ThreadPriority.ORDINARY, false);
+    Thread.ofPlatform().name("worker-1").daemon().start(this::workAFifthOfTheTime);
+    dropping = true;
+    awaitNiceness(compiler, -10);
+  }
+
+  @Test
   void butNotIfTheyAnswerAsQuicklyAsOptimisedCodeWould() throws Exception {
     int compiler = thread("C2 CompilerThread", ThreadPriority.ORDINARY, false);
     working = true;
@@ -143,6 +152,17 @@ class RushTest {
     assertThat(RushRank.UPKEEP.priority(9900, true)).isEqualTo(ThreadPriority.SPARE);
     assertThat(RushRank.UPKEEP.priority(10_000, false)).isEqualTo(ThreadPriority.ORDINARY);
     assertThat(RushRank.TICKETS.priority(60_000, false)).isEqualTo(ThreadPriority.LOOKUPS);
+  }
+
+  private void workAFifthOfTheTime() {
+    while (!ended) {
+      for (long began = System.nanoTime(); System.nanoTime() - began < 25_000_000; ) {
+        for (int i = 0; i < 1000; i++) {
+          Thread.onSpinWait();
+        }
+      }
+      LockSupport.parkNanos(100_000_000);
+    }
   }
 
   private void workInTheKernel() {
@@ -159,7 +179,7 @@ class RushTest {
   private void awaitNiceness(int thread, int wanted) throws InterruptedException {
     while (niceness(thread) != wanted) {
       if (rushing) {
-        rush.count(lookupsEachLook);
+        rush.count(lookupsEachLook, dropping);
         rush.note(System.nanoTime());
       }
       if (behind) {

@@ -23,6 +23,11 @@ class XdpPortIT {
     assertThat(run("bursts")).contains("short: 341", "long: 4096");
   }
 
+  @Test
+  void oldQueriesAreDroppedUnreadAndTheirFramesAreUsedAgain() {
+    assertThat(run("ages")).contains("dropped: 0 5 0", "left: 3", "room: 4096");
+  }
+
   private static String run(String trial) {
     Shell.require("ip");
     assumeTrue(Shell.run("unshare", "-n", "true").status() == 0, "only root may load a filter");
@@ -61,6 +66,8 @@ class XdpPortIT {
         for (int place = 0; place < THREADS; place++) {
           replyWith(place, new Intake(port, xdp, place, side), words[1]);
         }
+      } else if (words[0].equals("ages")) {
+        dropTheOlder(xdp, words[1]);
       } else {
         xdp.keepQueuesShort(true);
         IO.println("short: " + room(xdp, words[1]));
@@ -83,6 +90,38 @@ class XdpPortIT {
     batch.reply(0, new byte[] {(byte) ('0' + place)}, 1);
     intake.sendReplies(batch);
     asker.waitFor();
+  }
+
+  private static void dropTheOlder(XdpPort xdp, String host) throws Exception {
+    send(xdp, host, 5);
+    long between = System.nanoTime();
+    send(xdp, host, 3);
+    long now = System.nanoTime();
+    IO.println(
+        "dropped: %d %d %d"
+            .formatted(
+                xdp.dropOlderThan(Long.MAX_VALUE, now),
+                xdp.dropOlderThan(now - between, now),
+                xdp.dropOlderThan(now - between, now)));
+    IO.println("left: " + waiting(xdp));
+    var _ = fill(xdp.queues.getFirst(), host);
+    var _ = xdp.dropOlderThan(-1, System.nanoTime());
+    IO.println("room: " + fill(xdp.queues.getFirst(), host));
+  }
+
+  /** The queries have all been stamped, and not just now, when this returns. */
+  private static void send(XdpPort xdp, String host, int queries) throws Exception {
+    int wanted = waiting(xdp) + queries;
+    String script =
+        "exec 3>/dev/udp/10.9.0.1/53; for i in {1..%d}; do head -c 20 /dev/zero >&3; done";
+    onHost(host, script.formatted(queries)).waitFor();
+    do {
+      Thread.sleep(1);
+    } while (waiting(xdp) < wanted);
+  }
+
+  private static int waiting(XdpPort xdp) {
+    return xdp.queues.stream().mapToInt(XdpQueue::waiting).sum();
   }
 
   /** How many queries the first queue holds, once all of its frames have been used. */
