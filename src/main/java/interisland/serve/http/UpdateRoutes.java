@@ -7,10 +7,12 @@ import interisland.dns.access.Grant;
 import interisland.dns.access.Right;
 import interisland.origin.update.Applied;
 import interisland.origin.update.Editor;
+import interisland.origin.update.LastChanges;
 import interisland.origin.update.Sender;
 import interisland.origin.update.Transaction;
 import interisland.origin.update.Updater;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +42,11 @@ public final class UpdateRoutes implements RouteGroup {
   private final Updater updater;
   private final Pauses pauses;
   private final Stamps stamps;
+  private final Path scratch;
 
-  public UpdateRoutes(Updater updater, Pauses pauses, Stamps stamps) {
+  /** Uploads that are read ahead are kept in the folder. */
+  public UpdateRoutes(Updater updater, Pauses pauses, Stamps stamps, Path scratch) {
+    this.scratch = scratch;
     this.stamps = stamps;
     this.pauses = pauses;
     this.updater = updater;
@@ -66,14 +71,15 @@ public final class UpdateRoutes implements RouteGroup {
     private final Call call;
     private final Stamps.Watch delays;
     private final Map<Name, Integer> serials = new HashMap<>();
-    private long heardAt = pauses.beforeArrival();
-    private boolean hasReadAhead;
+    private final HiddenClose close;
     private long applied;
     private int faultLine;
     private int lastGoodLine;
     private long batchHeld;
     private long savingHeld;
     private @Nullable CompletableFuture<Applied> saving;
+    private boolean isFirstTry;
+    private List<Transaction> savingBatch = List.of();
     private List<Integer> savingLines = List.of();
     private List<Transaction> batch = new ArrayList<>();
     private List<Integer> batchLines = new ArrayList<>();
@@ -81,6 +87,7 @@ public final class UpdateRoutes implements RouteGroup {
     Upload(Call call, Stamps.Watch delays) {
       this.call = call;
       this.delays = delays;
+      close = new HiddenClose(call, delays, pauses, scratch);
     }
 
     void run() throws IOException {
@@ -154,55 +161,73 @@ public final class UpdateRoutes implements RouteGroup {
     }
 
     private void handOver() {
-      Sender.Heard read = delays.now();
       awaitSaved();
-      if (!batch.isEmpty()) {
-        // Lines may have waited here since before their token was revoked, or their client left.
-        faultLine = batchLines.getFirst();
-        readPastPauses();
-        Editor editor = Editor.of(call.grant(), call.client());
-        call.requireClient();
-        if (delays.hasStamp()) {
-          delays.requireNotOvertaken(
-              batch.stream().map(Transaction::zone).distinct().toList(),
-              batch.stream().flatMap(each -> each.names().stream()).toList(),
-              read);
+      if (batch.isEmpty()) {
+        return;
+      }
+      savingBatch = batch;
+      savingLines = batchLines;
+      savingHeld = batchHeld;
+      batchHeld = 0;
+      batch = new ArrayList<>();
+      batchLines = new ArrayList<>();
+      faultLine = savingLines.getFirst();
+      close.lookAfterPauses();
+      // The close of a client whose whole body has come is seen before each step.
+      isFirstTry = delays.hasStamp() || call.requestBody().isOpen();
+      long seen = close.lastSeen();
+      save(
+          delays.hasStamp()
+              ? delays.tentative()
+              : isFirstTry ? delays.sender().lastSeenAt(() -> seen) : delays.sender());
+    }
+
+    /** Lines may have waited here since before their token was revoked, or their client left. */
+    private void save(Sender sender) {
+      Editor editor = Editor.of(call.grant(), call.client());
+      call.requireClient();
+      saving = updater.apply(savingBatch, call.permit(), sender.as(editor));
+    }
+
+    private void awaitSaved() {
+      while (saving != null) {
+        faultLine = savingLines.getFirst();
+        Applied result = Call.await(saving, PATIENCE);
+        saving = null;
+        applied += result.count();
+        serials.putAll(result.serials());
+        Refusal refusal = result.refusal();
+        if (refusal == null) {
+          savingBatch = List.of();
+          call.release(savingHeld);
+          return;
         }
-        saving = updater.apply(batch, call.permit(), delays.sender().as(editor));
-        savingLines = batchLines;
-        savingHeld = batchHeld;
-        batchHeld = 0;
-        batch = new ArrayList<>();
-        batchLines = new ArrayList<>();
+        int saved = Math.min(result.count(), savingLines.size() - 1);
+        savingBatch = savingBatch.subList(saved, savingBatch.size());
+        savingLines = savingLines.subList(saved, savingLines.size());
+        faultLine = savingLines.getFirst();
+        if (!isFirstTry || !LastChanges.wasOvertaken(refusal)) {
+          throw refusal;
+        }
+        tryAgain();
       }
     }
 
     /**
-     * The close of a client that gave up in a pause or a start waits behind all that it had sent.
+     * Sends the rest of a batch whose names another has just changed, if its client is still there.
+     * This try allows for further changes, or a busy name could never be changed.
      */
-    private void readPastPauses() {
-      while (pauses.anySince(heardAt) || (!hasReadAhead && call.hasWaitedForStart())) {
-        hasReadAhead = true;
-        heardAt = pauses.now();
-        call.readAhead(RequestBody.IN_FLIGHT_BYTES);
+    private void tryAgain() {
+      isFirstTry = false;
+      if (delays.hasStamp()) {
+        delays.requireNotOvertaken(
+            savingBatch.stream().map(Transaction::zone).distinct().toList(),
+            savingBatch.stream().flatMap(each -> each.names().stream()).toList(),
+            delays.now());
+      } else {
+        close.look();
       }
-    }
-
-    private void awaitSaved() {
-      if (saving == null) {
-        return;
-      }
-      faultLine = savingLines.getFirst();
-      Applied result = Call.await(saving, PATIENCE);
-      saving = null;
-      call.release(savingHeld);
-      applied += result.count();
-      serials.putAll(result.serials());
-      Refusal refusal = result.refusal();
-      if (refusal != null) {
-        faultLine = savingLines.get(Math.min(result.count(), savingLines.size() - 1));
-        throw refusal;
-      }
+      save(delays.sender());
     }
   }
 }

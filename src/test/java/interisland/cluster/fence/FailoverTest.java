@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import interisland.KnownBug;
 import interisland.cluster.log.Floor;
+import interisland.cluster.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +46,8 @@ class FailoverTest {
     island.node("b").applyMicros = 100_000_000;
     island.scheduler.runFor(5);
     CompletableFuture<?> shown = island.node("a").fence.readAtLeast(island.commit());
-    island.scheduler.runFor(300);
+    assertThat(island.scheduler.runUntil(shown::isDone, FenceIsland.STALL_MS)).isTrue();
+    island.scheduler.runFor(280);
     assertThat(shown).isCompleted();
   }
 
@@ -259,8 +261,10 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void aRestartedNodeThatOnlyTrailsSteadyUpdatesPassesLookupsOn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartedNodeThatOnlyTrailsSteadyUpdatesIsWaitedForOrPassesLookupsOn(boolean aside) {
+    island.node("a").fence.excuse(aside ? List.of(new Member("b", "b")) : List.of());
     FenceIsland.Node restarted = island.start("b");
     restarted.fetchesCheckpoints = false;
     island.cutLinks.addAll(List.of("ab", "cb"));
@@ -279,7 +283,10 @@ class FailoverTest {
     assertThat(restarted.fence.latest().position()).isLessThan(shown - 50);
     CompletableFuture<Long> answer = restarted.lookUp();
     island.scheduler.runFor(5);
-    assertThat(answer.join()).isGreaterThan(restarted.fence.latest().position());
+    assertThat(restarted.fence.mayAnswer()).isTrue();
+    assertThat(answer.join() > restarted.fence.latest().position())
+        .as("passed on")
+        .isEqualTo(aside);
   }
 
   @Test

@@ -15,6 +15,10 @@ import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** The guard against skips, where an order was given at 0.7 or is heard of out of turn. */
 class UnsureGuardTest extends AbsentSubscriber {
@@ -81,6 +85,47 @@ class UnsureGuardTest extends AbsentSubscriber {
     reconnect();
 
     assertMarsReportsTheSkip(luna);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void changesThatAnUpgradedTakerMadeUnderAClosedSuffixAreNotSkipped(
+      boolean papersLate, boolean subscribed) {
+    startAndCutMarsOff();
+    edit(earth, 2);
+    restoreLuna();
+    if (subscribed) {
+      luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+      edit(earth, 2);
+    }
+    if (papersLate) {
+      addBeforeThePapers(luna, earth);
+    } else {
+      move(earth, luna);
+    }
+    edit(luna, 2);
+    upgrade(luna);
+    sea.couriers.release("luna");
+    edit(luna, 2);
+    open(luna);
+
+    assertMarsGetsEverySerial(luna);
+  }
+
+  @Test
+  void unlessItHidTheZoneMeanwhile() {
+    startAndCutMarsOff();
+    restoreLuna();
+    move(earth, luna);
+    luna.order(new FeedCommand.Hide(Archipelago.patterns("*.earth.")));
+    edit(luna, 2);
+    luna.order(new FeedCommand.Publish(Archipelago.patterns("*.earth.")));
+    upgrade(luna);
+    open(luna);
+    reconnect();
+
+    sea.awaitEqual(FARM, luna, mars);
+    assertThat(mars.ledger.oldestSequence(APEX)).isEqualTo(luna.zone(FARM).head().sequence());
   }
 
   @Test
@@ -174,7 +219,9 @@ class UnsureGuardTest extends AbsentSubscriber {
           byte[] key = FeedTable.SETTINGS.key().toBytes();
           var settings = Cbor.decode(store.get(key), Registry.Settings.class);
           settings.guardsSkips = false;
-          store.put(key, Cbor.encode(settings));
+          ObjectNode row = CBORMapper.shared().readValue(Cbor.encode(settings), ObjectNode.class);
+          row.withObject("tenures").remove("unopened");
+          store.put(key, CBORMapper.shared().writeValueAsBytes(row));
           at.feeds.reload();
         });
   }

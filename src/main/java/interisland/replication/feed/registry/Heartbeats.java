@@ -17,6 +17,7 @@ import interisland.replication.feed.wire.Cursor;
 import interisland.replication.feed.wire.Listing;
 import interisland.replication.feed.wire.SignedHeartbeat;
 import interisland.replication.feed.wire.Stamp;
+import interisland.replication.feed.wire.ZoneRows;
 import interisland.zone.Zone;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -103,7 +104,10 @@ public final class Heartbeats {
       show(feed, sorted.added, sorted.moved);
       confirmRestore(feed, feed.heartbeat.madeAfter().time());
       branches.review(feed);
+      ZoneRows.Marks awaiting = registry.get().awaitingHeartbeat;
+      List.copyOf(awaiting.all()).forEach(awaiting::remove);
       if (first) {
+        stirAll();
         events.tell(new FeedEvent.Listed(feed.origin));
       }
     }
@@ -163,6 +167,11 @@ public final class Heartbeats {
     show(feed, added, moved);
   }
 
+  /** Notes a change to a list that may bear on any zone. */
+  public void stirAll() {
+    registry.get().stirred.stirAll();
+  }
+
   /** Makes the zones that have caught up as fresh as the heartbeat. */
   public void vouch(Feed feed, SignedHeartbeat beat, long arrivedAt) {
     StateContext replica = context.replica();
@@ -209,7 +218,10 @@ public final class Heartbeats {
       }
     }
     List<FeedSubscriber> served = feed.served();
+    Stirred stirred = registry.get().stirred;
+    sorted.added.forEach(listing -> stirred.stir(listing.apex()));
     for (Listing old : sorted.gone) {
+      stirred.stir(old.apex());
       if (!feed.own) {
         LostHides.keepNumber(context, feed, old);
         new FormerHolders(context.store(), feed.origin)
@@ -237,7 +249,7 @@ public final class Heartbeats {
 
   /** Whether the origin keeps transactions that a whole replica lacks as it leaves the list. */
   private boolean lacksTail(Feed feed, Listing leaving) {
-    Long last = feed.heartbeat.resumptions().tails().get(leaving.apex());
+    Long last = feed.told.all().tails().get(leaving.apex());
     Zone zone = context.zone(leaving.apex());
     return last != null
         && zone != null

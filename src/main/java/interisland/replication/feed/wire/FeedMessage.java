@@ -43,7 +43,15 @@ public sealed interface FeedMessage {
   }
 
   /** A listing, without its shape if the subscriber has that. */
-  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {}
+  record Entry(long id, Listing.@Nullable Shape shape, long sequence, long confirmedAt) {
+    /** The zones that these entries add, or give another shape. */
+    public static List<Name> apexes(List<Entry> entries) {
+      return entries.stream()
+          .flatMap(each -> Stream.ofNullable(each.shape))
+          .map(Listing.Shape::apex)
+          .toList();
+    }
+  }
 
   /**
    * A heartbeat, with the changes that bring the subscriber's zone list to its root. The root
@@ -53,6 +61,7 @@ public sealed interface FeedMessage {
    * @param timeline null if the subscriber has the origin's timeline as it is
    * @param deeds null if the subscriber has them, or the list has none
    * @param resumptions they count only if the list {@link #reshapes}
+   * @param inPart whether their first copies and strands are only those of the zones that it adds
    * @param seams all those of each zone whose seams have changed; they are not signed
    * @param caveats all of them if the list is complete; they are not signed either
    */
@@ -64,6 +73,7 @@ public sealed interface FeedMessage {
       Timeline.@Nullable News timeline,
       @Nullable ListedDeeds deeds,
       Resumptions resumptions,
+      boolean inPart,
       SortedMap<Name, List<Seam>> seams,
       CaveatChanges caveats)
       implements FeedMessage {
@@ -82,6 +92,7 @@ public sealed interface FeedMessage {
           timeline,
           deeds,
           Resumptions.NONE,
+          false,
           Collections.emptySortedMap(),
           CaveatChanges.NONE);
     }
@@ -104,7 +115,7 @@ public sealed interface FeedMessage {
 
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : 0);
+      ByteWriter out = new ByteWriter().u8(BULLETIN).u8(complete ? 1 : inPart ? 2 : 0);
       out.varint(beat.epoch()).varint(beat.number()).varint(beat.time()).sized(beat.signature());
       ByteWriter table = new ByteWriter();
       ListedDeeds.write(table, deeds);
@@ -125,15 +136,20 @@ public sealed interface FeedMessage {
         timeline.write(table, beat.time());
       }
       // The table ends after the last of these parts that is needed.
-      boolean withSeams = !seams.isEmpty() || !caveats.isEmpty();
+      boolean withStrands = reshapes() && resumptions.hasBareStrands();
+      boolean withCaveats = withStrands || !caveats.isEmpty();
+      boolean withSeams = withCaveats || !seams.isEmpty();
       if (withSeams || (reshapes() && !resumptions.equals(Resumptions.NONE))) {
         resumptions.write(table);
       }
       if (withSeams) {
         Seam.write(table, seams);
       }
-      if (!caveats.isEmpty()) {
+      if (withCaveats) {
         caveats.write(table);
+      }
+      if (withStrands) {
+        resumptions.writeBareStrands(table);
       }
       Packing.write(out, table);
       return out.toBytes();
@@ -168,7 +184,7 @@ public sealed interface FeedMessage {
     }
 
     private static Bulletin read(ByteReader in) {
-      boolean complete = in.u8() == 1;
+      int scope = in.u8();
       SignedHeartbeat beat = readBeat(in);
       ByteReader table = Packing.read(in);
       ListedDeeds deeds = ListedDeeds.read(table);
@@ -185,16 +201,20 @@ public sealed interface FeedMessage {
                     id, table.u8() == 1 ? Listing.Shape.read(table) : null, sequence, confirmedAt);
               });
       List<Long> delisted = Packing.list(table, Catalog.MAX_ZONES, () -> ids.read(table));
-      return new Bulletin(
-          beat,
-          complete,
-          entries,
-          delisted,
-          table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
-          deeds,
-          Resumptions.read(table),
-          Seam.read(table),
-          CaveatChanges.read(table));
+      var bulletin =
+          new Bulletin(
+              beat,
+              scope == 1,
+              entries,
+              delisted,
+              table.u8() == 0 ? null : Timeline.News.read(table, beat.time()),
+              deeds,
+              Resumptions.read(table),
+              scope == 2,
+              Seam.read(table),
+              CaveatChanges.read(table));
+      bulletin.resumptions.readBareStrands(table);
+      return bulletin;
     }
   }
 
