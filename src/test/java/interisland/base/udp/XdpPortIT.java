@@ -113,8 +113,9 @@ class XdpPortIT {
   private static void send(XdpPort xdp, String host, int queries) throws Exception {
     int wanted = waiting(xdp) + queries;
     String script =
-        "exec 3>/dev/udp/10.9.0.1/53; for i in {1..%d}; do head -c 20 /dev/zero >&3; done";
-    onHost(host, script.formatted(queries)).waitFor();
+        "exec 3>/dev/udp/10.9.0.1/53; for i in {1..%d}; do head -c 20 /dev/zero >&3; done"
+            .formatted(queries);
+    onHost(host, script).waitFor();
     do {
       Thread.sleep(1);
     } while (waiting(xdp) < wanted);
