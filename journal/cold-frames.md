@@ -76,4 +76,4 @@ So one day passed at 3.3 times the highest rate at which NSD passed, and at 3 ti
 | the compilers, the collector, checkpoints and the rest | 14 |
 
 The kernel still has 73, against 91 on loopback, where the sender pays for a query's arrival. Most of that is the pair's own work: it copies each frame before the filter sees it, and its threads wake 7,800 times a second, which took 25% of a core at only 10,000 lookups a second on the Intel guest. A query that is dropped has cost all that too.
-Both failures came within 10 s after the kill, when a survivor's share grows by half, and both had refusals. No method of Java has over 3% of a core, but for reading frames and for copying. A card that needs no copy is the next thing to measure.
+Both failures came within 10 s after the kill, when a survivor's share grows by half, and both had refusals. In a profile at 130,000 a second on one gateway, Java's largest parts were copying with 5% of a core, reading frames with 4, and finding names with 3. A card that needs no copy is the next thing to measure.

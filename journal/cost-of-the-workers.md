@@ -6,7 +6,7 @@ In three whole days each at 300,000 lookups a second, a survivor's workers took 
 
 ## Runs in turn could not tell
 
-One follower of each build took 120,000 lookups a second in turn, on the same two cores of a busy Intel guest. One build's workers took 75 points and, a minute or two later, 140. The profile's top is `skb_set_owner_w` and the freeing of packets, which wait for another processor's cache. So we guess that the cost follows where the host puts the guest's processors.
+One follower of each build took 120,000 lookups a second in turn, on the same two cores of a busy Intel guest. One build's workers took 140 points and, a few minutes later, 75. The profile's top is `skb_set_owner_w` and the freeing of packets, which wait for another processor's cache. So we guess that the cost follows where the host puts the guest's processors.
 
 The same happens on an idle guest. These two whole days of c4512480a ran one after the other, with seed 7502, at 300,000 a second and `--load-only`. Both passed.
 
