@@ -7,6 +7,7 @@ import interisland.base.time.Loop;
 import interisland.cluster.state.StateContext;
 import interisland.cluster.state.Views;
 import interisland.dns.Name;
+import interisland.replication.partial.ask.Expectations.Moment;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Answer;
 import interisland.zone.lookup.Expectation;
@@ -222,6 +223,7 @@ public final class BatchingIssuer implements TicketIssuer {
     /** A store that has gone back to its checkpoint may lack answers that were shown. */
     private final boolean rebuilding = views.latest().position() > replica.peekPosition();
 
+    private final Moment moment = tickets.partials.moment();
     private final Terms terms = tickets.terms();
     private final boolean current = tickets.hasUsedOwnSecret();
     private final boolean open =
@@ -298,7 +300,7 @@ public final class BatchingIssuer implements TicketIssuer {
     }
 
     private Pending derived(Miss miss, byte[] fingerprint) {
-      return new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss));
+      return new Pending(terms.ids().derive(fingerprint, terms.era()), expectedAt(miss, moment));
     }
 
     /**
@@ -310,7 +312,7 @@ public final class BatchingIssuer implements TicketIssuer {
     }
 
     private void repeat(Miss miss, Ticket ticket) {
-      Pending pending = new Pending(terms.ids().id(ticket), expectedAt(miss));
+      Pending pending = new Pending(terms.ids().id(ticket), expectedAt(miss, moment));
       if (!ticket.question().confirm()) {
         repeats.note(miss.key(), pending, loop);
         // The ticket may have been answered just before it was noted, with nothing yet to forget.
@@ -385,13 +387,14 @@ public final class BatchingIssuer implements TicketIssuer {
             });
   }
 
-  private Expectation expectedAt(Miss miss) {
+  private Expectation expectedAt(Miss miss, Moment moment) {
     Question question = miss.application().question();
     Zones zones = views.latest().zones();
-    long now = replica.clock().now();
+    long now = moment.now;
     Answer answer = outlines.of(zones, question.name(), question.type(), now);
     return question.isMissedBy(answer, replica.island())
         ? tickets.partials.expectedAt(
+            moment,
             zones,
             answer.last(),
             question.type(),

@@ -5,7 +5,9 @@ import interisland.dtn.stream.Transport;
 import interisland.zone.Claim;
 import interisland.zone.lookup.Expectation;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,24 @@ public final class Expectations {
     silent = found;
   }
 
+  /** The present, for names that are judged together. One thread owns it. */
+  public final class Moment {
+    public final long now = replica.clock().now();
+
+    /** Finding the routes is most of a miss's work in code that is not yet compiled. */
+    private final Map<String, OptionalLong> roundTrips = new HashMap<>();
+
+    private Moment() {}
+
+    private OptionalLong roundTrip(String island) {
+      return roundTrips.computeIfAbsent(island, to -> transport.roundTrip(to, now));
+    }
+  }
+
+  public Moment moment() {
+    return new Moment();
+  }
+
   /**
    * When a name will come from this island. Any thread may call.
    *
@@ -53,8 +73,14 @@ public final class Expectations {
    * @param more names that go before it, and are not in the backlog yet
    */
   public Expectation of(
-      String island, @Nullable Origin origin, long sentAt, int level, long number, long more) {
-    long now = replica.clock().now();
+      Moment moment,
+      String island,
+      @Nullable Origin origin,
+      long sentAt,
+      int level,
+      long number,
+      long more) {
+    long now = moment.now;
     if (island.equals(replica.island())) {
       return Expectation.of(now);
     }
@@ -65,17 +91,21 @@ public final class Expectations {
       return Expectation.SILENT;
     }
     Forecast.Queue queue = origin == null ? null : origin.backlog.before(level, number, more, now);
-    OptionalLong time = back(island, queue, sentAt, now);
+    OptionalLong time = back(island, queue, sentAt, moment);
     // A reply that is overdue was lost or held up, and its repair takes a round trip.
     boolean overdue = sentAt != 0 && time.orElse(0) < now - LOOK_MS;
-    return Expectation.of(overdue ? back(island, queue, 0, now) : time);
+    return Expectation.of(overdue ? back(island, queue, 0, moment) : time);
   }
 
-  private OptionalLong back(String island, Forecast.@Nullable Queue queue, long sentAt, long now) {
+  private OptionalLong back(
+      String island, Forecast.@Nullable Queue queue, long sentAt, Moment moment) {
     OptionalLong behind =
         queue == null || queue.names() < SHORT_QUEUE
             ? OptionalLong.empty()
-            : forecasts.back(transport.routes(), island, queue, sentAt, now);
-    return behind.isPresent() ? behind : transport.roundTrip(island, sentAt == 0 ? now : sentAt);
+            : forecasts.back(transport.routes(), island, queue, sentAt, moment.now);
+    if (behind.isPresent()) {
+      return behind;
+    }
+    return sentAt == 0 ? moment.roundTrip(island) : transport.roundTrip(island, sentAt);
   }
 }
