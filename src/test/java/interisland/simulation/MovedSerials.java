@@ -51,6 +51,9 @@ final class MovedSerials {
   /** How many orders may have left a gap. Each excuses one skip of each subscriber. */
   private int orders;
 
+  /** Whether a restore may have lost transactions, which no order tells a subscriber of. */
+  private boolean mayHaveLost;
+
   MovedSerials(SideZones zones, Name apex) {
     this.zones = zones;
     this.apex = apex;
@@ -67,7 +70,9 @@ final class MovedSerials {
   void restored(Site site, Bars.Place backup) {
     Bars.Place since = freeSince.remove(site);
     restored.add(site);
-    orders += since == null || since.compareTo(backup) > 0 ? 1 : 0;
+    boolean held = since == null || since.compareTo(backup) > 0;
+    orders += held ? 1 : 0;
+    mayHaveLost |= held;
   }
 
   /** The island has changed, replaced or removed the zone. */
@@ -165,16 +170,17 @@ final class MovedSerials {
     }
   }
 
-  /** An island may refuse or report a gap only if history was lost. Its operator then skips it. */
+  /** An island may report a gap only after an order, and refuse one only if history was lost. Its operator then skips it. */
   private void answerAlarms(Site site) {
     Machine leader = site.leader().filter(Machine::serves).orElse(null);
     for (Alarms.Alarm alarm : leader == null ? List.<Alarms.Alarm>of() : leader.alarms().active()) {
       if (alarm.cause().contains(apex + " from serial")) {
+        boolean stopped = alarm.kind().equals(AlarmKind.ZONE_STOPPED.toString());
         zones.referee.require(
-            orders > 0 || restored.contains(site),
+            stopped ? mayHaveLost : orders > 0 || restored.contains(site),
             Invariant.P4_EVERY_SERIAL_IN_ORDER,
             () -> leader + " raised " + alarm);
-        if (alarm.kind().equals(AlarmKind.ZONE_STOPPED.toString())) {
+        if (stopped) {
           zones.order(leader, new FeedCommand.Refill(apex), () -> {});
         }
       }
@@ -193,7 +199,6 @@ final class MovedSerials {
     for (Site site : zones.world.sites().stream().filter(stay.subscribers::contains).toList()) {
       zones.referee.require(
           reached.get(site) >= stay.last
-              || site.name().equals(deed.holder())
               || orders > 0
               || restored.contains(site)
               || objection(authority, giver).isPresent(),

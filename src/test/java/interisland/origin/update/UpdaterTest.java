@@ -1,5 +1,9 @@
 package interisland.origin.update;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.stream.Collectors.joining;
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +178,35 @@ class UpdaterTest {
     assertThat(apply(set("pieces", 0, 250)).refusal()).hasMessageContaining("BIND");
     assertThat(apply(set("old", 70, 71)).refusal()).isNull();
     assertThat(at("keys.earth.")).hasSize(64);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"APL, 1:10.0.%d.0/24, 64", "SPF, s%d, 64", "HTTPS 1 ., key%d=a, 62", "SVCB 1 a.earth., key%d=a, 62"})
+  void norCanARecordHaveMoreFieldsThanNsdHolds(String head, String item, int most) {
+    IntFunction<Transaction> adding =
+        count -> {
+          String items =
+              IntStream.range(100, 100 + count).mapToObj(item::formatted).collect(joining(" "));
+          Rr record = RecordText.parse("x.earth. 60 IN " + head + " " + items);
+          return new Transaction(EARTH, List.of(), List.of(record));
+        };
+    assertThat(apply(adding.apply(most + 1)).refusal()).hasMessageContaining("over " + most);
+    assertThat(apply(adding.apply(most)).refusal()).isNull();
+    assertThat(at("x.earth.")).hasSize(1);
+  }
+
+  @Test
+  void norANameMoreTypesThanBindHolds() {
+    List<Rr> all =
+        IntStream.range(1000, 1101)
+            .mapToObj(type -> new Rr(Name.of("x.earth."), type, 60, new byte[1]))
+            .toList();
+    assertThat(apply(new Transaction(EARTH, List.of(), all.subList(0, 100))).refusal()).isNull();
+    assertThat(apply(new Transaction(EARTH, List.of(), all.subList(100, 101))).refusal())
+        .hasMessageContaining("over 100 types");
+    assertThat(apply(new Transaction(EARTH, List.of(), all)).refusal())
+        .hasMessageContaining("over 100 types");
+    assertThat(at("x.earth.")).hasSize(100);
   }
 
   @Test
