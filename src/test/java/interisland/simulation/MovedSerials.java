@@ -170,7 +170,10 @@ final class MovedSerials {
     }
   }
 
-  /** An island may report a gap only after an order, and refuse one only if history was lost. Its operator then skips it. */
+  /**
+   * An island may report a gap only after an order, and refuse one only if history was lost. Its
+   * operator then skips it.
+   */
   private void answerAlarms(Site site) {
     Machine leader = site.leader().filter(Machine::serves).orElse(null);
     for (Alarms.Alarm alarm : leader == null ? List.<Alarms.Alarm>of() : leader.alarms().active()) {

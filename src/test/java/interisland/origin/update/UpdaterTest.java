@@ -1,9 +1,6 @@
 package interisland.origin.update;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.stream.Collectors.joining;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,10 +36,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -181,7 +181,12 @@ class UpdaterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"APL, 1:10.0.%d.0/24, 64", "SPF, s%d, 64", "HTTPS 1 ., key%d=a, 62", "SVCB 1 a.earth., key%d=a, 62"})
+  @CsvSource({
+    "APL, 1:10.0.%d.0/24, 64",
+    "SPF, s%d, 64",
+    "HTTPS 1 ., key%d=a, 62",
+    "SVCB 1 a.earth., key%d=a, 62"
+  })
   void norCanARecordHaveMoreFieldsThanNsdHolds(String head, String item, int most) {
     IntFunction<Transaction> adding =
         count -> {

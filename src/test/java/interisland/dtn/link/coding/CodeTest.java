@@ -111,6 +111,7 @@ class CodeTest {
               Frame.Summons _,
               Frame.Acceptance _,
               Frame.NoRoom _,
+              Frame.Heeding _,
               Frame.Ration _,
               Frame.Echo _,
               Frame.News _,
