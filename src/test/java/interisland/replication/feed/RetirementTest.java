@@ -26,6 +26,25 @@ class RetirementTest extends AbsentSubscriber {
     luna.feeds.retirement().requireDispensable("earth");
   }
 
+  @Test
+  void orUntilItsOwnReplicaHasIt() {
+    startAndCutMarsOff();
+    reconnect();
+    luna.order(new FeedCommand.Subscribe(Archipelago.patterns(FARM)));
+    sea.awaitEqual(FARM, earth, luna);
+    mars.order(new FeedCommand.Unsubscribe(Archipelago.patterns(FARM)));
+    sea.run(70_000);
+    sea.network.open = (from, to) -> !from.equals("earth") || !to.equals("luna");
+    edit(earth, 3);
+    offer("luna");
+
+    assertThatThrownBy(() -> luna.feeds.retirement().requireDispensable("earth"))
+        .hasMessageContaining("such as luna");
+
+    reconnect();
+    luna.feeds.retirement().requireDispensable("earth");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"vesta", "vesta titan", "vesta earth"})
   void soDoesAnAuthorityThatIsNotTheTaker(String takers) {

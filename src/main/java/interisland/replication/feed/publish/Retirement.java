@@ -1,5 +1,6 @@
 package interisland.replication.feed.publish;
 
+import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
@@ -125,7 +126,7 @@ public record Retirement(Context context, Registry registry) {
       return;
     }
     for (Title title : titles) {
-      Optional<Control.Lack> follower = follower(title, giver);
+      Optional<Control.Lack> follower = follower(title, giver).or(() -> ownLack(title));
       if (follower.isPresent()) {
         throw refusal(giver, follower.get());
       }
@@ -151,6 +152,18 @@ public record Retirement(Context context, Registry registry) {
                 apex ->
                     others(own.followers.of(apex), giver).map(each -> new Control.Lack(apex, each)))
             .findFirst();
+  }
+
+  /** A replica here that has yet to reach the version which has moved here. */
+  private Optional<Control.Lack> ownLack(Title title) {
+    OwnSerials serials = new OwnSerials(context.replica(), context.ledger());
+    return registry.tenures.awaited().keySet().stream()
+        .filter(apex -> requireNonNull(title.deed()).equals(registry.topology().deeds().of(apex)))
+        .flatMap(apex -> Stream.ofNullable(context.zone(apex)))
+        .filter(zone -> zone.whole() && !zone.info().origin().equals(context.island()))
+        .filter(zone -> zone.head().sequence() < serials.inheritedSequence(zone.apex()))
+        .map(zone -> new Control.Lack(zone.apex(), context.island()))
+        .findFirst();
   }
 
   /** Whether every zone under the suffix is ours, and so are the names of its followers. */
