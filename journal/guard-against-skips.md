@@ -11,7 +11,7 @@
 | `hide`, `zone add`, `rewind` or a restore, under the same deed | the zone has a new listing |
 | the same, in a move | the origin's copy names the last such listing, the *break*, which papers hand on |
 
-Any other copy is refused under `zone-stopped`, until `refill`. A hub is gone round first. A copy is taken under `serials-skipped` if the break is unknown or an island that had the zone was removed. It is unknown at an origin of 0.7, after a giver of 0.7, and while papers are missing. So it is taken where an order may have gone unheard: behind a hub at 0.7, after a new listing that came at 0.7, and after a move to an island that has dismissed the subscriber.
+Any other copy is refused under `zone-stopped`, until `refill`. An order that the replica has [caught up with](bugs/old-waiver.md) counts no more. A hub is gone round first. A copy is taken under `serials-skipped` if the break is unknown or an island that had the zone was removed. It is unknown at an origin of 0.7, after a giver of 0.7, and while papers are missing. So it is taken where an order may have gone unheard: behind a hub at 0.7, after a new listing that came at 0.7, and after a move to an island that has dismissed the subscriber.
 
 | option | verdict |
 |---|---|
@@ -24,4 +24,4 @@ Any other copy is refused under `zone-stopped`, until `refill`. A hub is gone ro
 
 **What it costs.** A subscriber that has gone back past the history, or whose tail is lost, now needs `refill`. An outpost that meets an ordered gap across a move fetches that copy again from the origin.
 
-**What it does not do.** It brings no steps, and cannot see serials that an origin has merged from its primary. A waiver lasts until the zone's next copy, so it can let a later gap through. A hub guards only the zones that it subscribes to itself.
+**What it does not do.** It brings no steps, and cannot see serials that an origin has merged from its primary. A hub guards only the zones that it subscribes to itself.

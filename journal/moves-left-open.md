@@ -17,7 +17,7 @@ All seven were replayed on the product of 2831b212, and failed again.
 
 | bug | state |
 |---|---|
-| M18: the new island is restored | Once the giver has adopted the new epoch, it withholds its tail, since the restored island tells no strand. Keeping the strand through the restore would send it. But the subscriber would apply it to a withheld replica, which the restored copy then replaces, so neither lookups nor `history` would show those serials. That needs the history to go on through a restore, which was not tried. `KnownMoveBugsTest` has it. |
+| M18: the new island is restored | [Mended since](bugs/restored-taker-ends-the-tail.md). |
 | D4: a serial is used again ahead of the papers | The window is now one round trip to the giver, as papers are asked for. Withholding the zone meanwhile would stop a new site that has yet to reach anybody, so it was not done. `KnownMoveBugsTest` has it. |
 | W15: only the taker knows a deed | Two tests failed to show it. In both, the giver that went back was told the offer again, and signed again. It has no test and no mend. |
 | L3: an island at 0.6 takes part | Only that program could keep the tail. A subscriber at this version now raises `serials-skipped`. |

@@ -31,7 +31,7 @@ These were judged by reading, unless a test is named.
 - Each pending ticket keeps 1 KiB free for its answer. With 512 bytes, 60,900 junk names of 190 bytes were all answered, but left the disk under its mark.
 - A party that is short of room carries at most 4,096 packets of a flow at a time, or 32. Bulk through it is slower.
 - Its neighbours probe it, at most four times a second.
-- A neighbour at 0.7 sends refused packets again each round trip, and goes round only a relay with under 32 MiB free.
+- A neighbour at 0.7 sends refused packets again each round trip, and goes round only a silent relay. So [a relay may fall silent for it](bugs/old_sender_never_goes_round_full_relay.md).
 
 ## What it leaves
 

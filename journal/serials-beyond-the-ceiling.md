@@ -14,7 +14,7 @@ The restore now keeps the backup's own anchor for the ceilings' time. Just befor
 | Act whenever the clock steps during the pause | A brief wrong step would move serials, and nothing could be refused. |
 | Act on any gap over the clocks' tolerance of 30 s | The wait between `restore` and the start is such a gap, so the printed serials would seldom be those served. |
 | Act on a gap of over an hour | A clock that keeps local time is often slow by just that. |
-| **Act at `resume`, on a gap of five minutes** | Chosen. A smaller error stays a limit. |
+| Act at `resume`, on a gap of five minutes | Chosen at first. [It is now 30 s](bugs/slightly-slow-restore.md). |
 
 My first version measured the gap from the ceilings' present time, and ended 195 short. That time already follows a clock by up to 30 s.
 The second took the command's time less the elapsed time. But elapsed time moves in steps, which under the simulation's fast clock are over half an hour long. About one seed in fifty leapt with no cause, and the ceilings would have run ahead of the backup's by that step. The gap is now read from the offset that a majority of the clocks have agreed, which has no such steps.

@@ -8,6 +8,6 @@
 
 **Fix.** An island remembers the origins whose feeds it was dismissed from. If a zone has moved by way of one of them since its mark, the copy is taken under `serials-skipped`.
 
-**Cost.** That memory has no end, so a much later gap in a move to such an island is reported and not refused. A waiver for every replica would have needed a row for each.
+**Cost.** At first that memory [had no end](old-waiver.md). A waiver for every replica would have needed a row for each.
 
 **Test.** `UnsureGuardTest.aDismissalAheadOfTheDeedLetsTheCopyIn`.

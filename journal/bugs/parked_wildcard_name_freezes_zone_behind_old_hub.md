@@ -8,6 +8,6 @@ The independent check of answers found it, and `parked_wildcard_name_freezes_zon
 
 Parking for nobody was rejected: a first reply can overtake the list of caveats.
 
-**Cost.** One byte in each message of requests. An island at 0.7 gives the wildcard's address for an awaited zone, as it does with an origin at 0.7. A newer hub still parks such names, even for a hub at 0.7 behind it. There were no failed attempts.
+**Cost.** One byte in each message of requests. An island at 0.7 gives the wildcard's address for an awaited zone, as it does with an origin at 0.7. A newer hub [went on parking them](new_hub_parks_wildcard_name_for_old_hub.md) at first. There were no failed attempts.
 
 **Test.** `CaveatsTest.aWildcardsNameIsParkedOnlyForAnIslandThatSaysItHeedsTheCaveat`.

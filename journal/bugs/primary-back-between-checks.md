@@ -66,3 +66,20 @@ An independent check, by reading, found that only the leader remembers that a co
 A primary that restarts sends NOTIFY. So one that brings no change, over a minute after the last change, now has the zone compared whole even if the last step is the same. That is done at most hourly. `soIsOneWhoseLastStepIsTheSameInBothLives` passes. A step that cannot be compared [no longer waits](../trusting-a-primarys-ixfr.md) for a later check.
 
 Two cases are left, each with an expected failure: the primary passes our serial after the same last step (`ChangedSourceTest`), or it stops at our serial and sends no NOTIFY (`SilentRestoreTest`). In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.
+
+## Comparing what is cheap to compare
+
+The cost of that attempt lies in large zones. A small zone's AXFR is one message, no dearer than the request for the last step. So a zone is now also compared whole if its last copy is older than 10 ms for each of its names, plus 100 ms for each zone that the island follows.
+
+| followed | compared whole at a check, if its last copy is older than |
+|---|---|
+| one zone of 100 names | 1.1 s |
+| one of 60,000 | 10 minutes |
+| one of 2 million | 5.6 hours |
+| 10,000 small ones | 17 minutes |
+
+A restore takes longer than the first of these, so W2 and W3 are found before any change is applied. For the others the time of wrong records is shorter, and no more. The two expected failures stay for them.
+
+**Cost.** Each zone reads up to 100 names a second from its primary, and an island makes up to ten more transfers a second. A small zone's change waits for one AXFR. These figures follow from the rule, and were not measured.
+
+**Tests.** `SilentRestoreTest.itIsFoundOutAtTheNextCheck` and `ChangedSourceTest.inASmallZoneThatOneIsFoundOutAtOnce`. The other tests' `Rig` takes its zones for large, so they still count transfers. The scripts with BIND, Knot and NSD run the default.

@@ -8,6 +8,8 @@
 
 **Fix.** At its first entry, an upgraded island gives an unknown break to each zone that has followers, or was added ahead of its papers (`UnguardedPast`). The subscriber then raises `serials-skipped`.
 
-**Cost.** Only the silence is mended. The serials that the taker made at 0.7 under the closed suffix are still skipped: finding their start in the history was not tried.
+That mended only the silence. The island now also finds in its history the version that came to it, by the giver's serial or the one that it was added with, and has the followers start there.
 
-**Test.** `UnsureGuardTest.aGapAtATakerThatWasUpgradedInTheMoveIsReported`.
+**Cost.** That version counts as stale until the follower has caught up. The skip stays, under the alarm, if 0.7 has dropped that history, or the zone was hidden and published there.
+
+**Test.** `UnsureGuardTest.aGapAtATakerThatWasUpgradedInTheMoveIsReported`, `changesThatAnUpgradedTakerMadeUnderAClosedSuffixAreNotSkipped` and `unlessItHidTheZoneMeanwhile`. The script now demands every serial, and no alarm.

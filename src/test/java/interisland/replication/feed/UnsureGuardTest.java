@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** The guard against skips, where an order was given at 0.7 or is heard of out of turn. */
 class UnsureGuardTest extends AbsentSubscriber {
@@ -218,9 +219,9 @@ class UnsureGuardTest extends AbsentSubscriber {
           byte[] key = FeedTable.SETTINGS.key().toBytes();
           var settings = Cbor.decode(store.get(key), Registry.Settings.class);
           settings.guardsSkips = false;
-          ObjectNode row = Cbor.decode(Cbor.encode(settings), ObjectNode.class);
+          ObjectNode row = CBORMapper.shared().readValue(Cbor.encode(settings), ObjectNode.class);
           row.withObject("tenures").remove("unopened");
-          store.put(key, Cbor.encode(row));
+          store.put(key, CBORMapper.shared().writeValueAsBytes(row));
           at.feeds.reload();
         });
   }

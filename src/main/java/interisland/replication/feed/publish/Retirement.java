@@ -1,6 +1,5 @@
 package interisland.replication.feed.publish;
 
-import interisland.origin.serial.OwnSerials;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.health.Refusal;
@@ -10,6 +9,7 @@ import interisland.federation.Deed;
 import interisland.federation.Federation;
 import interisland.federation.Party;
 import interisland.federation.Title;
+import interisland.origin.serial.OwnSerials;
 import interisland.replication.feed.model.Feed;
 import interisland.replication.feed.model.Unreported;
 import interisland.replication.feed.registry.Registry;
