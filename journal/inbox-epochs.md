@@ -39,3 +39,9 @@ Each half has 26 bits, since JSON clients keep 53. A name that is in use is neve
 `InboxHistoryTest` has elections, rollbacks, and restores of both branches. `RolledBackInboxTest` has a rollback that no island shows. The simulation now fails if a reader gets 409 on an island that was never restored.
 
 An independent check took two readers from 0.6 through the upgrade and about 200 random restarts, rollbacks, backups and restores. Neither missed an answer. With three gateways and nine kills, 584 answers were each read once, with no 409.
+
+## Epochs that end with age (M17)
+
+A reader cannot be given a hash to send back without a new parameter, and the 53 bits of an epoch are in use. So an epoch was made to end after ten minutes instead. A reader that had read that long after a snapshot of memory was then sent back, and missed nothing.
+
+It was undone. A lost epoch sends its reader to the last backup, and nearly every reader now had a lost epoch after an ordinary rollback of disks. `RolledBackInboxTest.aReaderWithAnEpochIsSentBackThoughNoIslandShowsTheRollback` failed with `after=0` in place of `after=1`. That repeats all answers in the likelier fault, to narrow the rarer one, and a reader within the ten minutes still missed some.

@@ -35,3 +35,9 @@ The cost is a round trip at the first contact with an island that was formed wit
 ## What an independent check then tried
 
 An independent check formed an island after its neighbour, of this version or of 0.5.0, had subscribed, and the feeds began. Sites joined and missed both ways within a second, also at 0.5.0 and with clocks ten minutes fast or slow. On a delayed link the first contact took one more round trip, as stated, but tickets still gave the earlier time (`first_ticket_of_older_island_is_late`). It did not try a replay.
+
+## Treating every founding as `--new` (M10)
+
+This was tried, by making the call in `Genesis` unconditional. `ReplayTest.norDoesItAfterAPlainFormUnderSuchAClock` then passed, as did the rest of that class. No other tests were run with it.
+
+It was not kept. Every new island would pay a round trip before its first subscription or miss is read, up to 44 minutes or a day's wait for a contact. The fault needs a forgotten `--new`, a wrong clock and someone who has recorded bundles, all at once. So it is a choice, and not something that no gateway could prevent.

@@ -9,16 +9,17 @@ import interisland.dtn.stream.Transport;
 import interisland.replication.feed.Archipelago.Island;
 import interisland.replication.feed.model.FeedCommand;
 import interisland.replication.feed.registry.Registry;
+import interisland.replication.feed.registry.UnopenedZones;
 import interisland.replication.feed.wire.Control;
 import interisland.replication.feed.wire.FeedEnvelope;
 import interisland.replication.feed.wire.FeedMessage;
 import interisland.replication.feed.wire.FeedTable;
+import interisland.replication.feed.wire.ZoneRows;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** The guard against skips, where an order was given at 0.7 or is heard of out of turn. */
 class UnsureGuardTest extends AbsentSubscriber {
@@ -219,9 +220,11 @@ class UnsureGuardTest extends AbsentSubscriber {
           byte[] key = FeedTable.SETTINGS.key().toBytes();
           var settings = Cbor.decode(store.get(key), Registry.Settings.class);
           settings.guardsSkips = false;
-          ObjectNode row = CBORMapper.shared().readValue(Cbor.encode(settings), ObjectNode.class);
-          row.withObject("tenures").remove("unopened");
-          store.put(key, CBORMapper.shared().writeValueAsBytes(row));
+          store.put(key, Cbor.encode(settings));
+          var rows = new ZoneRows(store, FeedTable.TENURE_ZONES.key(), _ -> {});
+          rows.table(ZoneRows.Kind.UNOPENED, UnopenedZones.Start.class, new TreeMap<>())
+              .remove(APEX);
+          rows.flush();
           at.feeds.reload();
         });
   }
