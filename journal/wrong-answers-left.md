@@ -2,7 +2,7 @@
 
 | bug | why it stays |
 |---|---|
-| W2, W3: a large zone's primary goes back unseen | Only an AXFR tells. [Small zones now get one at each check](bugs/primary-back-between-checks.md). |
+| W2, W3: a primary goes back unseen | Only an AXFR tells. [Two attempts to take more of them were undone](bugs/primary-back-between-checks.md), the second for skipping serials. |
 | W4: a large set stops BIND | No transfer can make BIND take it, and one without the set would be a wrong zone. It could only be refused when it is added, before any secondary is known, which ends the promised 16 MiB for a name. A replica cannot refuse it at all. [Nothing more was built](bugs/large_set_stops_secondary.md). |
 | W5: a ticket's alias has moved | [No fix is possible](bugs/answered_ticket_has_aliases_alone.md): each reply with an address breaks P1 or P2. |
 | W11: a ticket is answered again after a restore | No fix is possible. The backup is the same whether or not the ticket was answered after it, and no other island hears of a reader's calls. Not answering would lose the tickets that were still pending. The second answer has the same ID. |

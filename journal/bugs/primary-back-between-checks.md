@@ -69,17 +69,8 @@ Two cases are left, each with an expected failure: the primary passes our serial
 
 ## Comparing what is cheap to compare
 
-The cost of that attempt lies in large zones. A small zone's AXFR is one message, no dearer than the request for the last step. So a zone is now also compared whole if its last copy is older than 10 ms for each of its names, plus 100 ms for each zone that the island follows.
+The cost of an AXFR at every check seemed to lie in large zones alone. So c9aa85dfb compared a zone whole once its last copy was older than 10 ms for each of its names, plus 100 ms for each followed zone. That found both cases in a small zone before any change was applied. The scripts with BIND, Knot and NSD passed, all on a fast line.
 
-| followed | compared whole at a check, if its last copy is older than |
-|---|---|
-| one zone of 100 names | 1.1 s |
-| one of 60,000 | 10 minutes |
-| one of 2 million | 5.6 hours |
-| 10,000 small ones | 17 minutes |
+It was undone, because [it made zones skip serials on a thin line](comparisons_fill_line_and_skip_serials.md), which is worse and far likelier.
 
-A restore takes longer than the first of these, so W2 and W3 are found before any change is applied. For the others the time of wrong records is shorter, and no more. The two expected failures stay for them.
-
-**Cost.** Each zone reads up to 100 names a second from its primary, and an island makes up to ten more transfers a second. A small zone's change waits for one AXFR. These figures follow from the rule, and were not measured.
-
-**Tests.** `SilentRestoreTest.itIsFoundOutAtTheNextCheck` and `ChangedSourceTest.inASmallZoneThatOneIsFoundOutAtOnce`. The other tests' `Rig` takes its zones for large, so they still count transfers. The scripts with BIND, Knot and NSD run the default.
+A further attempt must count bytes or time, and not names. It must take one copy at a time from a primary, and never hold a change back. It could then shorten the time of wrong records, but not prevent them.

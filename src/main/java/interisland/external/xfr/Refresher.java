@@ -52,14 +52,6 @@ public final class Refresher {
   private static final long RETRY_WITHOUT_SOA_MS = 60_000;
   private static final long LEAST_AUDIT_PERIOD_MS = 3_600_000;
 
-  /**
-   * The least time between two comparisons that nothing calls for: so much for each of the zone's
-   * names, and for each zone that is followed.
-   */
-  private static final long AUDIT_MS_A_NAME = 10;
-
-  private static final long AUDIT_MS_A_ZONE = 100;
-
   /** A primary may announce one change again for this long, as it does to several gateways. */
   private static final long ECHO_MS = 60_000;
 
@@ -110,7 +102,6 @@ public final class Refresher {
 
   private long suffixesSeen;
 
-  private final long auditMsAName;
   private final HeapShare heap;
   private final HeldSteps heldSteps;
   private final CatalogRounds rounds;
@@ -125,11 +116,10 @@ public final class Refresher {
   private long reportedAt;
 
   public Refresher(StateContext replica, Upstream upstream) {
-    this(replica, upstream, new HeapShare(), AUDIT_MS_A_NAME);
+    this(replica, upstream, new HeapShare());
   }
 
-  Refresher(StateContext replica, Upstream upstream, HeapShare heap, long auditMsAName) {
-    this.auditMsAName = auditMsAName;
+  Refresher(StateContext replica, Upstream upstream, HeapShare heap) {
     this.heap = heap;
     this.replica = replica;
     this.upstream = upstream;
@@ -373,7 +363,7 @@ public final class Refresher {
   /**
    * A primary can go back and pass our serial between two checks, which only its records show. So
    * each zone is compared whole twice in its bound, and after a gap in its checks, but at most
-   * hourly. One that is cheap to compare is compared sooner, and a small one at each check.
+   * hourly.
    */
   private boolean isAuditDue(Source source, long now) {
     Upstream.Standing standing = standing(source);
@@ -387,17 +377,7 @@ public final class Refresher {
     Name apex = source.apex();
     Long last =
         copiedAt.getOrDefault(apex, copiedLately.getOrDefault(apex, upstream.copiedAt(apex)));
-    return last == null
-        || last > now
-        || now - last
-            >= Math.min(cheapAuditPeriod(apex), afterGap ? LEAST_AUDIT_PERIOD_MS : period);
-  }
-
-  private long cheapAuditPeriod(Name apex) {
-    Zone zone = upstream.zones.get(apex);
-    return zone == null
-        ? Long.MAX_VALUE
-        : zone.size() * auditMsAName + upstream.sources().size() * AUDIT_MS_A_ZONE;
+    return last == null || last > now || now - last >= (afterGap ? LEAST_AUDIT_PERIOD_MS : period);
   }
 
   private boolean isEcho(Check check) {

@@ -31,7 +31,7 @@ class ChangedSourceTest {
   private static final String NEW = "new.earth. 60 IN A 10.0.0.2";
   private static final String LATER = "later.earth. 60 IN A 10.0.0.3";
 
-  private Rig rig = new Rig();
+  private final Rig rig = new Rig();
 
   @BeforeEach
   void follow() {
@@ -384,10 +384,6 @@ class ChangedSourceTest {
   @Test
   @KnownBug("primary-back-between-checks")
   void soIsOneThatPassesOurSerialAfterTheSameLastStep() {
-    passOurSerialAfterTheSameLastStep();
-  }
-
-  private void passOurSerialAfterTheSameLastStep() {
     step(5, 4, 5, LATER, 5);
     retell(6, 4, 5, LATER, 5, 6, 6);
     rig.transfers.put(Type.IXFR, records(6, 5, 6, 6));
@@ -395,14 +391,6 @@ class ChangedSourceTest {
     assertThat(hosts())
         .as("primary-back-between-checks")
         .containsExactly("later.earth.", "new.earth.");
-  }
-
-  @Test
-  void inASmallZoneThatOneIsFoundOutAtOnce() {
-    rig = new Rig(Refresher::new);
-    rig.serve("earth.", 4, OLD);
-    rig.follow("earth.", false);
-    passOurSerialAfterTheSameLastStep();
   }
 
   @Test

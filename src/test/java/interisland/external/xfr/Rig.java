@@ -5,7 +5,6 @@ import interisland.base.health.Refusal;
 import interisland.base.time.Scheduler;
 import interisland.cluster.state.Command;
 import interisland.cluster.state.LocalReplica;
-import interisland.cluster.state.StateContext;
 import interisland.dns.Name;
 import interisland.dns.Rr;
 import interisland.dns.Serials;
@@ -28,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -135,13 +133,8 @@ final class Rig {
     this(new HeapShare());
   }
 
-  /** Its zones count as large, so it compares them whole only seldom, or for a reason. */
   Rig(HeapShare heap) {
-    this((state, upstream) -> new Refresher(state, upstream, heap, Integer.MAX_VALUE));
-  }
-
-  Rig(BiFunction<StateContext, Upstream, Refresher> refreshers) {
-    refresher = refreshers.apply(replica.state, upstream);
+    refresher = new Refresher(replica.state, upstream, heap);
     dialer.script = this::answer;
     refresher.start(new DnsClient(dialer, Clock.systemUTC()));
   }
