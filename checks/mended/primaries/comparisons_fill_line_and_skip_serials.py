@@ -32,7 +32,12 @@ must(
     + ("1gbit;" if "--control" in sys.argv else "1mbit;")
     + f"tc filter add dev lo parent 1: protocol ip u32 match ip src {NSD} match ip protocol 6 0xff flowid 1:1"
 )
-sent = lambda: int(re.search(r"Sent (\d+)", sh("tc -s class show dev lo classid 1:1"))[1])
+
+
+def sent():
+    return int(re.search(r"Sent (\d+)", sh("tc -s class show dev lo classid 1:1"))[1])
+
+
 write(1)
 open("nsd.conf", "w").write(
     f'server:\n ip-address: {NSD}\n username: ""\n zonesdir: "{D}"\n pidfile: ""\n database: ""\n zonelistfile: "{D}/zones"\n'
@@ -51,7 +56,12 @@ open("cat.invalid.zone", "w").write(
 nsd = bg("nsd -d -c nsd.conf", "nsd.log")
 one()
 said = order(f"primary add cat.invalid. {NSD} --catalog")
-at = lambda number: all(serial(EARTH, zone) == number for zone in ZONES)
+
+
+def at(number):
+    return all(serial(EARTH, zone) == number for zone in ZONES)
+
+
 assert wait(lambda: at(1), 90), said
 time.sleep(2)
 for number in range(2, LAST + 1):
@@ -83,7 +93,7 @@ def history(zone):
 wrong = {zone: sorted(set(range(2, LAST + 1)) - set(history(zone))) for zone in ZONES}
 wrong = {zone: lost for zone, lost in wrong.items() if lost}
 print(
-    sh("grep -ci 'cannot be compared' earth.log; grep -i 'xfr\|compared' earth.log | tail -3"),
+    sh(r"grep -ci 'cannot be compared' earth.log; grep -i 'xfr\|compared' earth.log | tail -3"),
     [each["kind"] for each in json.loads(order("status --json"))["alarms"]],
 )
 verdict(
