@@ -7,10 +7,11 @@ Script: `ended_override_fails_name_at_other_islands`. Found by the independent c
 **Cause.** That reply cannot be told from one for a name that has moved to the override's address.
 
 **Fix.** For the override's TTL, such a reply withdraws the name only from the island's own hosts, by a note in the verdict (`Verdict.DISPUTED`). Other islands keep the real records, marked stale. A reply that outlasts the TTL withdraws the type everywhere.
-So does one at once, if the resolver shows that it asks the name's real servers. That reply is now believed after the TTL, where it took a day.
 
 The note ends by itself. Otherwise a resolver that asks the gateway would get SERVFAIL for good, and could never end the dispute.
 
-**Cost.** If the name has really moved and the resolver gives no SOA, other islands keep the old address for the override's TTL, as they did under the override.
+The first form also believed such a reply after the TTL, and so [sent an override to other islands](resolvers_cache_sends_ended_override_to_mars.md).
 
-**Test.** `OutsideTest.otherIslandsKeepTheRealRecordsOfAnOverriddenNameAndTheyAge`, `aNameThatMovedToItsEndedOverrideGivesNothingOld` and `ifItsRealServersAreHeardItIsBelievedOnceTheOverridesTtlHasPassed`.
+**Cost.** If the name has really moved, other islands keep the old address for the override's TTL, as they did under the override.
+
+**Test.** `OutsideTest.otherIslandsKeepTheRealRecordsOfAnOverriddenNameAndTheyAge`, `aNameThatMovedToItsEndedOverrideGivesNothingOld` and `aCacheMayHaveAnEndedOverrideThoughItsOtherTypesComeFromTheRealServers`.

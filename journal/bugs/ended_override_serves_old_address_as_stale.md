@@ -8,6 +8,6 @@ Script: `ended_override_serves_old_address_as_stale`. Also M20. Found by the ind
 
 **Fix.** `OverrideFilter.undisputed` withdraws the types in dispute, which then get SERVFAIL. The name stays held and subscribed to, so the real records reach every island as soon as they can be believed. Dropping the whole name was weighed. It would have ended its subscriptions after an hour, and its other types with them.
 
-**Cost.** The type fails for the override's TTL, and for a day more if the resolver's denials have no SOA. The first form also [failed other islands](ended_override_fails_name_at_other_islands.md).
+**Cost.** The type fails for the override's TTL and a day. The first form also [failed other islands](ended_override_fails_name_at_other_islands.md).
 
 **Test.** `OutsideTest.aNameThatMovedToItsEndedOverrideGivesNothingOld`, for an address, an alias and a denial.

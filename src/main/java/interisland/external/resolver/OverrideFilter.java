@@ -46,19 +46,14 @@ final class OverrideFilter {
   private OverrideFilter() {}
 
   /**
-   * A set that repeats an override is believed only if the resolver shows that it asks the name's
-   * real servers. It must also be held already, and so give nothing away, or have outlasted the TTL
-   * of an override that has ended.
+   * A set that repeats an override is never stored anew. If it is held already it gives nothing
+   * away, and is confirmed when the resolver shows that it asks the name's real servers.
    */
   static Judgement judge(
       StateContext replica, Name name, Inquiry.Finding finding, @Nullable Verdict held) {
     List<List<Rr>> repeated =
         repeatedSets(replica, name, finding.verdict(), replica.clock().elapsed());
-    if (repeated.isEmpty()
-        || (finding.witnessed()
-            && !finding.stale()
-            && !Overrides.has(replica.zones().snapshot(), name)
-            && expiry(replica, repeated) < replica.clock().elapsed())) {
+    if (repeated.isEmpty()) {
       return Judgement.REAL;
     }
     if (held == null) {
@@ -78,9 +73,7 @@ final class OverrideFilter {
    */
   static boolean wouldLeak(
       StateContext replica, Name name, Verdict verdict, @Nullable Verdict held) {
-    boolean served = Overrides.has(replica.zones().snapshot(), name);
     return repeatedSets(replica, name, verdict, replica.elapsed()).stream()
-        .filter(set -> served || expiry(replica, List.of(set)) >= replica.elapsed())
         .anyMatch(set -> held == null || !holds(held, set));
   }
 
@@ -102,7 +95,7 @@ final class OverrideFilter {
             .filter(set -> !holds(held, set))
             .toList();
     long cachedMs = expiry(replica, disputed) - elapsed;
-    if (!finding.witnessed() && (cachedMs >= 0 || finding.stale())) {
+    if (cachedMs >= 0 || finding.stale()) {
       return Renewal.unchanged(name, held).disputed(replica.clock().now() + cachedMs, 2 * pauseMs);
     }
     List<Integer> types = disputed.stream().map(set -> set.getFirst().type()).toList();

@@ -1364,7 +1364,7 @@ class OutsideTest extends WayOutRig {
   }
 
   @Test
-  void ifItsRealServersAreHeardItIsBelievedOnceTheOverridesTtlHasPassed() {
+  void aCacheMayHaveAnEndedOverrideThoughItsOtherTypesComeFromTheRealServers() {
     Rr soa = RecordText.parse("earth. 60 IN SOA ns.test. admin.test. 1 60 60 60 60");
     dialer.script =
         request -> {
@@ -1379,12 +1379,13 @@ class OutsideTest extends WayOutRig {
     publish("www.earth. 5 IN A 10.7.7.7");
     endOverride("www.earth.");
     world.scheduler.runFor(75_000);
-    assertThat(List.of(earth, mars))
-        .allMatch(island -> island.lookUp("www.earth.").status() == Status.UNKNOWN_TYPE);
+    assertThat(earth.lookUp("www.earth.").status()).isEqualTo(Status.UNKNOWN_TYPE);
+    assertThat(mars.records("www.earth.")).containsExactly("www.earth. 30 IN A 10.0.0.1");
 
     world.scheduler.runFor(400_000);
-    assertThat(List.of(earth.records("www.earth."), mars.records("www.earth.")))
-        .containsOnly(List.of("www.earth. 60 IN A 10.7.7.7"));
+    assertThat(List.of(earth, mars))
+        .as("some caches keep a record past its TTL")
+        .allMatch(island -> island.lookUp("www.earth.").status() == Status.UNKNOWN_TYPE);
   }
 
   @Test
