@@ -66,3 +66,11 @@ An independent check, by reading, found that only the leader remembers that a co
 A primary that restarts sends NOTIFY. So one that brings no change, over a minute after the last change, now has the zone compared whole even if the last step is the same. That is done at most hourly. `soIsOneWhoseLastStepIsTheSameInBothLives` passes. A step that cannot be compared [no longer waits](../trusting-a-primarys-ixfr.md) for a later check.
 
 Two cases are left, each with an expected failure: the primary passes our serial after the same last step (`ChangedSourceTest`), or it stops at our serial and sends no NOTIFY (`SilentRestoreTest`). In both tests every reply but the AXFR is that of a sound primary. So any fix must take an AXFR at every check of every zone, which is the attempt above.
+
+## Comparing what is cheap to compare
+
+The cost of an AXFR at every check seemed to lie in large zones alone. So c9aa85dfb compared a zone whole once its last copy was older than 10 ms for each of its names, plus 100 ms for each followed zone. That found both cases in a small zone before any change was applied. The scripts with BIND, Knot and NSD passed, all on a fast line.
+
+It was undone, because [it made zones skip serials on a thin line](comparisons_fill_line_and_skip_serials.md), which is worse and far likelier.
+
+A further attempt must count bytes or time, and not names. It must take one copy at a time from a primary, and never hold a change back. It could then shorten the time of wrong records, but not prevent them.

@@ -1,12 +1,13 @@
 package interisland.base.udp;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import interisland.base.udp.XdpRing.Kind;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
 /**
@@ -30,6 +31,8 @@ final class XdpQueue {
   /** A received address has its chunk below this bit, and the frame's offset in that above. */
   private static final int OFFSET_SHIFT = 48;
 
+  private static final long CHUNK_MASK = (1L << OFFSET_SHIFT) - 1;
+
   private static final int REPLY_FRAMES = 1024;
 
   /** An odd number of cache lines, as is the stride of queries. */
@@ -44,7 +47,7 @@ final class XdpQueue {
   private final int maxReplyBytes;
 
   /** The frames of replies, and then those of queries. */
-  private final MemorySegment memory;
+  private final ByteBuffer memory;
 
   /** This ring's lock also guards {@link #toFill} and the withheld frames. */
   private final XdpRing received;
@@ -74,14 +77,14 @@ final class XdpQueue {
         mtu >= Frames.MAX_REPLY_PACKET_BYTES
             ? Frames.MAX_REPLY_BYTES
             : SharedPort.MAX_UNFRAGMENTED_BYTES;
-    long firstQuery = (long) REPLY_FRAMES * REPLY_STRIDE;
-    long bytes = firstQuery + (long) queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
+    int firstQuery = REPLY_FRAMES * REPLY_STRIDE;
+    int bytes = firstQuery + queryFrames * Frames.MAX_QUERY_FRAME_BYTES + CHUNK_BYTES;
     int page = Linux.call("getpagesize");
-    memory = Arena.ofAuto().allocate(Math.ceilDiv(bytes, page) * page, page);
+    memory = Buffers.allocate(Math.ceilDiv(bytes, page) * page, page).order(ByteOrder.BIG_ENDIAN);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment area =
           arena.allocateFrom(
-              JAVA_LONG, memory.address(), memory.byteSize(), CHUNK_BYTES, UNALIGNED_CHUNKS);
+              JAVA_LONG, Buffers.address(memory), memory.capacity(), CHUNK_BYTES, UNALIGNED_CHUNKS);
       Linux.call(
           "setsockopt", descriptor, XdpRing.SOL_XDP, XDP_UMEM_REG, area.address(), area.byteSize());
     }
@@ -122,7 +125,6 @@ final class XdpQueue {
    * @return how many nanoseconds ago the last of that arrived, or the largest long if nothing had
    */
   long receive(DatagramBatch batch) {
-    int stamp = 0;
     synchronized (received) {
       int first = received.consumed();
       int count = Math.min(received.produced() - first, batch.room());
@@ -130,18 +132,49 @@ final class XdpQueue {
         return Long.MAX_VALUE;
       }
       for (int i = 0; i < count; i++) {
-        long address = received.address(first + i);
-        long chunk = address & ((1L << OFFSET_SHIFT) - 1);
-        long frame = chunk + (address >>> OFFSET_SHIFT);
-        stamp = memory.get(JAVA_INT_UNALIGNED, frame);
-        Frames.read(memory, frame, received.length(first + i), batch);
-        withheldFrames[withheld++] = chunk;
+        Frames.read(memory, frame(first + i), received.length(first + i), batch);
       }
-      received.consumeUpTo(first + count);
-      refill();
+      long age = age(first + count - 1, System.nanoTime());
+      release(first, count);
+      return age;
     }
-    int age = (int) (System.nanoTime() >> XdpFilter.STAMP_SHIFT) - stamp;
+  }
+
+  /** Drops the frames that are older than this, unread, and returns how many they were. */
+  int dropOlderThan(long nanos, long now) {
+    synchronized (received) {
+      int first = received.consumed();
+      int old = 0;
+      for (int most = received.produced() - first; old < most; ) {
+        int middle = (old + most) >>> 1;
+        if (age(first + middle, now) > nanos) {
+          old = middle + 1;
+        } else {
+          most = middle;
+        }
+      }
+      release(first, old);
+      return old;
+    }
+  }
+
+  private int frame(int place) {
+    long address = received.address(place);
+    return (int) ((address & CHUNK_MASK) + (address >>> OFFSET_SHIFT));
+  }
+
+  private long age(int place, long now) {
+    int age =
+        (int) (now >> XdpFilter.STAMP_SHIFT) - Integer.reverseBytes(memory.getInt(frame(place)));
     return (long) Math.max(0, age) << XdpFilter.STAMP_SHIFT;
+  }
+
+  private void release(int first, int count) {
+    for (int i = 0; i < count; i++) {
+      withheldFrames[withheld++] = received.address(first + i) & CHUNK_MASK;
+    }
+    received.consumeUpTo(first + count);
+    refill();
   }
 
   /** The kernel drops a query for which it has no frame. It takes effect as queries are taken. */
@@ -169,7 +202,7 @@ final class XdpQueue {
       for (int slot = batch.nextReply(0); slot >= 0 && free > 0; slot = batch.nextReply(slot + 1)) {
         if (batch.station(slot) != DatagramBatch.NO_STATION
             && batch.replyLength(slot) <= maxReplyBytes) {
-          long frame = freeFrames[--free];
+          int frame = (int) freeFrames[--free];
           toSend.setAddress(next, frame);
           toSend.setLength(next++, Frames.write(batch, slot, station, port, ids, memory, frame));
           batch.forgetReply(slot);
