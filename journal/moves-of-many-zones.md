@@ -30,7 +30,7 @@ The limit is what one zone costs when few are moving: 31 kB of writes at the thr
 | the same, with 5 | 70 to 85 ms | 25 to 70 kB | 1.3 kB |
 
 On real processes, only the first 600 to 1,000 zones of the 50,000 were added. Whole moves ran in one process on simulated links, with a subscriber that was away and lacked a change of every zone.
-Its return took 88 s of CPU for 5,000 zones without rule 6, and 4.2 s with it.
+Its return took 88 s of CPU for 5,000 zones without rule 6, and 4.2 s with it. For 20,000 it took 14 s.
 
 The cores were shared and the code was cold, so only the orders of size count. What remains is the order itself: HTTP, syncs and signatures.
 
