@@ -37,9 +37,9 @@ public record Federation(
 
   private static final String RETIRED = "retired-";
 
-  /** A stored federation leaves out its titles if it has none. */
+  /** A stored federation leaves out its titles if it has none, and a posted plan its parties. */
   public Federation {
-    parties = IndexedList.of(Objects.requireNonNull(parties), Party::name);
+    parties = parties == null ? parties : IndexedList.of(parties, Party::name);
     titles = IndexedList.of(Objects.requireNonNullElse(titles, List.of()), Title::suffix);
   }
 

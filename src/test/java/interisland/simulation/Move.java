@@ -240,7 +240,11 @@ final class Move implements Story {
       }
       // Otherwise only a restore can bring a suffix back without its zone, and an island that has
       // forgotten its deed cannot tell what that named.
-      boolean forced = (holds && zones.hasRestored()) || island.feeds().isUnpromised(apex);
+      // Nor can the new island always check its file, and the alarm then asks for force too.
+      boolean forced =
+          (holds && zones.hasRestored())
+              || island.feeds().isUnpromised(apex)
+              || island.feeds().isUnchecked(apex);
       return Optional.of(
           () ->
               zones.order(

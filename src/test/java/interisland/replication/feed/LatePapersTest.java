@@ -111,6 +111,7 @@ class LatePapersTest {
     earth.order(new FeedCommand.Release(APEX));
     addAndOpen(luna, early, false);
     sea.run(70_000);
+    assertThat(earth.alarms()).anyMatch(alarm -> alarm.contains("luna began with another version"));
     deliverThePapers();
 
     assertThat(earth.suffixes.outdatedZones()).as("the update's only copy").containsExactly(APEX);

@@ -69,6 +69,11 @@ public record MoveAlarms(Context context, Registry registry) {
       step =
           "Its suffix is here now, but this is not the version that came with it. `zone export` this copy"
               + " if you need it, `zone remove` it, and `zone add` the last island's export";
+    } else if (registry.moves.isUnchecked(apex)) {
+      step =
+          ("%s began with another version, so this may have the only copy of some updates. `zone export` it, see"
+                  + " that the zone there has them, and run `interisland zone remove %s --force`")
+              .formatted(holder, apex);
     } else if (registry.tenures.released.contains(apex)) {
       step =
           ("It goes once %s lists the zone. If it is hidden there, or %1$s will not add it, run"

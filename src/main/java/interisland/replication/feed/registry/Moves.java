@@ -309,20 +309,33 @@ public final class Moves {
       Papers.Promise promise = registry.tenures.awaited().get(apex);
       return promise != null && !List.of(context.island(), Deed.NOBODY).contains(promise.keeper());
     }
+    return listingHolder(apex) != null && !isUnchecked(apex);
+  }
+
+  private @Nullable Feed listingHolder(Name apex) {
     Feed feed = holdersFeed(apex);
     Listing listing = feed == null ? null : feed.catalog.get(apex);
     return feed != null
-        && listing != null
-        && !listing.hasMoved()
-        && registry.claims.speaksFor(feed, apex)
-        && !(requireNonNull(context.zone(apex)).whole() && isUnchecked(feed, apex));
+            && listing != null
+            && !listing.hasMoved()
+            && registry.claims.speaksFor(feed, apex)
+        ? feed
+        : null;
   }
 
-  /** Whether the holder has listed another version than ours before any papers could refuse it. */
-  private boolean isUnchecked(Feed holder, Name apex) {
+  /**
+   * Whether the holder has listed another version than our outdated copy before any papers could
+   * refuse it. The copy then stays until its removal is forced.
+   */
+  public boolean isUnchecked(Name apex) {
+    Feed holder = listingHolder(apex);
+    Zone copy = context.zone(apex);
+    if (holder == null || copy == null || !copy.whole()) {
+      return false;
+    }
     Resumptions told = holder.told.all();
     Deed deed = requireNonNull(registry.tenures.deeds().of(apex));
-    long ours = Control.Version.checkOf(requireNonNull(context.zone(apex)).head().digest());
+    long ours = Control.Version.checkOf(copy.head().digest());
     return Objects.equals(told.firstCopies().get(apex), Strand.sequenceWithoutPapers(deed))
         && !Objects.equals(told.strands().get(apex), ours);
   }
