@@ -13,7 +13,7 @@ from typing import Any
 from harness import command, fleet_polls
 from harness.fleet_hosts import Host, OneConnection, Zone
 from harness.fleet_lab import FleetLab
-from harness.machine import await_true
+from harness.machine import await_true, note
 
 CALLS_AT_ONCE = 16
 IDLE_S = 60
@@ -34,7 +34,7 @@ class Day:
     def event(self, name: str) -> Iterator[None]:
         """CPU time and writes are those of the gateway that leads at the end."""
         lab = self.lab
-        self.figures = {"event": name}
+        self.figures = {"event": name, "began": round(time.time(), 1)}
         used = {url: lab.usage(url) for _, url in lab.headquarters()}
         before, start = lab.link_bytes(), time.monotonic()
         yield
@@ -59,18 +59,35 @@ class Day:
             if some := sorted(each for at, each in values.items() if self.lab.rates[at] == rate):
                 now = [round(some[(len(some) - 1) * share // 100], 2) for share in (50, 99, 100)]
                 worst[rate] = list(map(max, now, worst.get(rate, now)))
-        if len(self.uncrowded) < len(self.lab.sites) and not name.startswith("uncrowded"):
-            self.note(f"uncrowded_{name}", {at: values[at] for at in self.uncrowded & set(values)})
+
+    def note_wave(self, name: str, began: float, waits: dict[str, float]) -> None:
+        """Keeps when half, nine tenths and all of the sites were done, and which were last."""
+        self.note(name, waits)
+        if len(self.uncrowded) < len(self.lab.sites):
+            self.note(f"uncrowded_{name}", {at: waits[at] for at in self.uncrowded & set(waits)})
+        order = sorted(waits, key=waits.__getitem__)
+        places = [(len(order) - 1) * share // 100 for share in (50, 90, 100)]
+        tail = order[places[1] :]
+        hosts = {site.island: site.address[0] for site in self.lab.sites}
+        self.figures.setdefault("waves", []).append(
+            {
+                "began": round(began, 1),
+                "done_s": [round(waits[order[place]], 2) for place in places],
+                "last_tenth_by_rate": Counter(self.lab.rates[at] for at in tail),
+                "last_tenth_by_host": dict(Counter(hosts[at] for at in tail).most_common(3)),
+                "last": order[-1],
+            }
+        )
 
     def current(self, sites: list[Host]) -> dict[str, float]:
         return fleet_polls.await_current([(site, self.lab.shared, None) for site in sites])
 
     def await_current(self, sites: list[Host]) -> None:
-        self.note("current_s", self.current(sites))
+        self.note_wave("current_s", time.time(), self.current(sites))
 
     def misses(self, host: int) -> None:
-        waits = fleet_polls.await_answers([(at, self.lab.on_demand, host) for at in self.lab.sites])
-        self.note("answered_s", waits)
+        questions = [(at, self.lab.on_demand, host) for at in self.lab.sites]
+        self.note_wave("answered_s", time.time(), fleet_polls.await_answers(questions))
 
     def updates(self, sites: list[Host]) -> None:
         """Five that are each followed to the sites, and then 200 at 20 a second."""
@@ -83,9 +100,12 @@ class Day:
             took.append(round(1000 * (time.monotonic() - start), 1))
             if number < 5:
                 self.await_current(sites)
+            if number == 4:
+                self.figures["stream_began"] = round(time.time(), 1)
+        self.figures["stream_ended"] = round(time.time(), 1)
         took.sort()
         self.figures["acknowledged_ms"] = {"p50": took[102], "p99": took[202], "most": took[-1]}
-        self.current(sites)
+        self.note_wave("after_stream_s", time.time(), self.current(sites))
 
     def join(self) -> None:
         self.novices.append(self.lab.join())
@@ -122,7 +142,7 @@ class Day:
 
     def bring_back(self, sites: list[Host]) -> None:
         """A site's wait counts from the return of its own link."""
-        start, returned = time.monotonic(), {}
+        began, start, returned = time.time(), time.monotonic(), {}
 
         def connect() -> None:
             for site in sites:
@@ -134,7 +154,7 @@ class Day:
             waits = self.current(sites)
             connecting.result()
         self.figures["connected_in_s"] = round(max(returned.values()), 1)
-        self.note("current_s", {site: wait - returned[site] for site, wait in waits.items()})
+        self.note_wave("current_s", began, {at: wait - returned[at] for at, wait in waits.items()})
 
     def settle(self) -> list[str]:
         """Waits for every change and ticket, and gives what was wrong."""
@@ -142,7 +162,9 @@ class Day:
         leader, url = lab.leader()
         sites, headquarters = lab.sites + self.novices, Host("hq", leader.dns, url, lab.web)
         self.current(sites)
+        note("reading the inboxes")
         for_each(lambda at: await_true(f"{at.island}'s tickets", at.is_answered, 600), sites)
+        note("asking headquarters for the sites' zones")
         fleet_polls.await_current([(headquarters, zone, None) for zone in lab.zones.values()])
         hosts = [*sites, headquarters]
         faults = [fault for host in hosts for fault in host.faults]

@@ -1,0 +1,10 @@
+# A day of 2,000 sites, to its end
+
+## The question, written first
+
+No day of 2,000 sites on 0.7 [reached its closing check](fleet-at-size.md#with-those-mends). Is every answer and ticket right at that size, on version 0.8?
+And where does the time go: which sites are last and why, and what holds up an update at headquarters?
+
+One machine cannot say. The sites need about 300 GB, and a few hundred of them already take headquarters' cores.
+The fewest machines that hold them are 14 of eight cores. Headquarters has three of four cores, the links and clients one of eight, and 20 sites have four cores to themselves.
+That is 136 cores for about 25 minutes, or 57 core-hours. The whole day is first rehearsed with 20 sites on one machine.
