@@ -2,8 +2,9 @@ package interisland.dtn.stream;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import interisland.dtn.link.NeighbourStatus;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Map;
 
 /**
  * The transport as one node sees it. A fragment is about 1,300 bytes of a message.
@@ -14,17 +15,12 @@ public record TransportStatus(
     List<Destination> destinations,
     List<NeighbourStatus> neighbours,
     @JsonProperty("held_parcels") long heldPackets) {
-  /** The later of a party's last message and its last sign of life on a link, or 0. */
-  public long heardAt(String party) {
-    return LongStream.concat(
-            destinations.stream()
-                .filter(each -> each.island.equals(party))
-                .mapToLong(Destination::heardAt),
-            neighbours.stream()
-                .filter(each -> each.neighbour().equals(party))
-                .mapToLong(NeighbourStatus::heardAt))
-        .max()
-        .orElse(0);
+  /** By party, the later of its last message and its last sign of life on a link. */
+  public Map<String, Long> lastHeard() {
+    Map<String, Long> heard = new HashMap<>();
+    destinations.forEach(each -> heard.put(each.island, each.heardAt));
+    neighbours.forEach(each -> heard.merge(each.neighbour(), each.heardAt(), Math::max));
+    return heard;
   }
 
   /**

@@ -145,9 +145,10 @@ public final class HealthWatch {
     duty.setOutdone(impairments.isOutdone(alarms.digest()));
     Health health = health();
     absences.note(health.alarms());
+    Set<String> known =
+        logged.alarms().stream().map(Health.Finding::key).collect(Collectors.toSet());
     for (Health.Finding found : health.alarms()) {
-      if (!found.node().equals(node)
-          && logged.alarms().stream().noneMatch(old -> old.key().equals(found.key()))) {
+      if (!found.node().equals(node) && !known.contains(found.key())) {
         LOG.warn("{}, says {}: {}", found.key(), found.node(), found.cause());
       }
     }

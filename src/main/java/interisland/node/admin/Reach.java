@@ -54,10 +54,15 @@ final class Reach {
 
   /** The margin is how late a heartbeat may be. */
   List<Alarm> alarms(TransportStatus post, List<Pulse> pulses, long now, long marginMs) {
+    Map<String, Long> lastHeard = post.lastHeard();
     List<Alarm> found =
         new ArrayList<>(
             LinkHealth.silent(
-                self, post.neighbours(), link -> post.heardAt(link.neighbour()), custodians, now));
+                self,
+                post.neighbours(),
+                link -> lastHeard.getOrDefault(link.neighbour(), 0L),
+                custodians,
+                now));
     Set<String> judged = new HashSet<>();
     found.forEach(alarm -> judged.add(alarm.subject()));
     List<String> cutOff = others.stream().filter(island -> !isConnected(island, now)).toList();
@@ -92,7 +97,8 @@ final class Reach {
                   .filter(route -> route.arrivalMs() + marginMs < now)
               : Optional.empty();
       if (overdue.isPresent()) {
-        found.add(silent(pulse.origin(), post.heardAt(pulse.origin()), overdue.get()));
+        found.add(
+            silent(pulse.origin(), lastHeard.getOrDefault(pulse.origin(), 0L), overdue.get()));
         judged.add(pulse.origin());
       }
     }
