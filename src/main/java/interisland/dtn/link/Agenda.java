@@ -42,6 +42,10 @@ final class Agenda {
     return due;
   }
 
+  int size() {
+    return byNeighbour.size();
+  }
+
   /** The time of the next visit, or the largest long. */
   long nextAt() {
     return inOrder.isEmpty() ? Long.MAX_VALUE : inOrder.first().at;

@@ -566,6 +566,7 @@ public final class Link {
     long real = realMs();
     backlog.assign(now).forEach(name -> agenda.visitBy(name, real));
     outages.due().forEach(name -> agenda.visitBy(name, real));
+    transmitter.shareAmong(agenda.size() - backlog.silentCount());
     Deque<Neighbour> turns = new ArrayDeque<>();
     for (String name : agenda.takeDue(real, MAX_BURST)) {
       Neighbour neighbour = neighbour(name);

@@ -26,6 +26,11 @@ final class Transmitter {
   static final long POLL_MS = 100;
   private static final long CAPPED_POLL_MS = 2000;
 
+  /** However many neighbours wait, they are polled about so many times a millisecond in all. */
+  private static final int POLLS_A_MS = 4;
+
+  private static final long CROWDED_POLL_MS = 500;
+
   private final LinkContext link;
   private final Link.Surroundings node;
   private final BundleFraming envelopes;
@@ -33,6 +38,7 @@ final class Transmitter {
   private final Runnable recordSpending;
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
+  private long longestPollMs = POLL_MS;
 
   Transmitter(
       LinkContext link,
@@ -45,6 +51,11 @@ final class Transmitter {
     this.envelopes = envelopes;
     this.caps = caps;
     this.recordSpending = recordSpending;
+  }
+
+  /** Sets the longest wait for a neighbour with nothing due, by how many have work. */
+  void shareAmong(int neighbours) {
+    longestPollMs = Math.clamp(neighbours / POLLS_A_MS, POLL_MS, CROWDED_POLL_MS);
   }
 
   /** Drops what has been made and has not yet left. */
@@ -74,7 +85,7 @@ final class Transmitter {
     double wait = pacer.readyAt(window, now, speed) - now;
     boolean shared = !window.to().equals(neighbour.name) && window.isOpen(now);
     if (wait > 0) {
-      long waitMs = (long) Math.clamp(Math.ceil(wait / speed), 1, POLL_MS);
+      long waitMs = (long) Math.clamp(Math.ceil(wait / speed), 1, longestPollMs);
       if (shared && Double.isFinite(wait)) {
         pacer.claim(neighbour.name, neighbour.sender.isUrgent(), Link.realMs(node.loop()) + waitMs);
       }
@@ -173,7 +184,8 @@ final class Transmitter {
 
   /** The real time to let pass for something that falls due after so much mission time. */
   long pollMs(double missionMs) {
-    return (long) Math.clamp(Math.ceil(missionMs / node.clock().speed()), BUSY_POLL_MS, POLL_MS);
+    return (long)
+        Math.clamp(Math.ceil(missionMs / node.clock().speed()), BUSY_POLL_MS, longestPollMs);
   }
 
   private void release(Pacer pacer, Window window, long now) {

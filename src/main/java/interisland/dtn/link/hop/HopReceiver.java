@@ -99,8 +99,12 @@ public final class HopReceiver {
   }
 
   public boolean hasWork() {
-    return probed
-        || sessions.values().stream().anyMatch(each -> each.owesReport() && !awaitsRide(each));
+    for (InboundSession session : sessions.values()) {
+      if (session.owesReport() && !awaitsRide(session)) {
+        return true;
+      }
+    }
+    return probed;
   }
 
   /** The report for a pulse of ours to carry, if one is owed. */

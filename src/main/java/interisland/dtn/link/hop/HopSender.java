@@ -228,7 +228,7 @@ public final class HopSender implements OutboundSession.Outcomes {
     rate.passTime(timing, now);
     queue.watchConnection(silent, timing, now, this::setSilent);
     queue.prepare(sessions.values(), silent, timing, now);
-    capped = capped.stream().filter(waiting::contains).toList();
+    capped = capped.isEmpty() ? capped : capped.stream().filter(waiting::contains).toList();
     answeredAt = Math.min(answeredAt, now); // the clock may have been set back
     boolean busy = !lanes.isEmpty() && !behind && !timing.isShort();
     timing.setRealRate(rate.isBelowPlan() ? rate.bitsPerSecond() : Long.MAX_VALUE);
@@ -641,11 +641,19 @@ public final class HopSender implements OutboundSession.Outcomes {
   }
 
   public long unconfirmed() {
-    return sessions.values().stream().mapToLong(OutboundSession::unconfirmed).sum();
+    long count = 0;
+    for (OutboundSession session : sessions.values()) {
+      count += session.unconfirmed();
+    }
+    return count;
   }
 
   public long queued() {
-    return lanes.stream().mapToLong(backlog::count).sum();
+    long count = 0;
+    for (CustodyQueue lane : lanes) {
+      count += backlog.count(lane);
+    }
+    return count;
   }
 
   /** How many packets reports have confirmed. */
