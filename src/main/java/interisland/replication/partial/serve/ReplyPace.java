@@ -7,6 +7,7 @@ import interisland.replication.partial.wire.PartialCommand;
 import interisland.zone.Zone;
 import interisland.zone.Zones;
 import interisland.zone.lookup.Delegations;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ final class ReplyPace {
 
   /** The least real time between messages that only move serials or carry a heartbeat. */
   private static final long QUIET_NANOS = 250_000_000;
+
+  /** In a fleet that time grows, so that all together get at most 2,000 of them a second. */
+  private static final long QUIET_NANOS_A_SUBSCRIBER = 500_000;
 
   /** The size of a reply that cannot wait for the turn of the changes that go with it. */
   private static final int SMALL_BYTES = 1000;
@@ -36,6 +40,7 @@ final class ReplyPace {
   private final StateContext replica;
   private final Transport transport;
   private final LinkShare share;
+  private final IntSupplier subscribers;
   private long nextHeartbeat;
   private long wroteNanos;
   private int dueAtLastWrite;
@@ -45,11 +50,16 @@ final class ReplyPace {
 
   private boolean gathering;
 
-  ReplyPace(StateContext replica, Transport transport, LinkShare share) {
+  ReplyPace(StateContext replica, Transport transport, LinkShare share, IntSupplier subscribers) {
+    this.subscribers = subscribers;
     this.replica = replica;
     this.transport = transport;
     this.share = share;
-    wroteNanos = replica.loop().nanos() - QUIET_NANOS;
+    wroteNanos = replica.loop().nanos() - quietNanos();
+  }
+
+  private long quietNanos() {
+    return Math.max(QUIET_NANOS, subscribers.getAsInt() * QUIET_NANOS_A_SUBSCRIBER);
   }
 
   PartialCommand.@Nullable AnswerInBulk nextInBulk(NameSubscriber subscriber) {
@@ -69,7 +79,7 @@ final class ReplyPace {
     boolean heartbeat = (now >= nextHeartbeat || setBack) && !subscriber.zones().isEmpty();
     int due = subscriber.due.size();
     boolean asked = subscriber.requests().hasNext(false);
-    boolean rested = replica.loop().nanos() - wroteNanos >= QUIET_NANOS;
+    boolean rested = replica.loop().nanos() - wroteNanos >= quietNanos();
     boolean urgent =
         asked || (due > 0 && due < dueAtLastWrite) || (rested && (heartbeat || due > 0));
     caughtUp |= due == 0;
