@@ -8,3 +8,8 @@ And where does the time go: which sites are last and why, and what holds up an u
 One machine cannot say. The sites need about 300 GB, and a few hundred of them already take headquarters' cores.
 The fewest machines that hold them are 14 of eight cores. Headquarters has three of four cores, the links and clients one of eight, and 20 sites have four cores to themselves.
 That is 136 cores for about 25 minutes, or 57 core-hours. The whole day is first rehearsed with 20 sites on one machine.
+
+## The second question, written first
+
+Do the changes below shorten an update's wait at 2,000 sites, and what does each gain by itself? Machines differ, so the old and the new headquarters take turns on the same 19, beside the same sites.
+That is about 22 minutes, or 50 core-hours.
