@@ -13,3 +13,8 @@ That is 136 cores for about 25 minutes, or 57 core-hours. The whole day is first
 
 Do the changes below shorten an update's wait at 2,000 sites, and what does each gain by itself? Machines differ, so the old and the new headquarters take turns on the same 19, beside the same sites.
 That is about 22 minutes, or 50 core-hours.
+
+## The third question, written first
+
+The second run's machines were too uneven to compare one start of headquarters with another. Is the whole day right with the changes, and where does its time go then?
+And what does each change gain, when one running headquarters switches it on and off every 20 s? That is the same 19 machines for about 27 minutes, or 61 core-hours.

@@ -22,8 +22,8 @@ final class ReplyPace {
   /** The least real time between messages that only move serials or carry a heartbeat. */
   private static final long QUIET_NANOS = 250_000_000;
 
-  /** In a fleet that time grows, so that all together get at most 2,000 of them a second. */
-  private static final long QUIET_NANOS_A_SUBSCRIBER = 500_000;
+  /** In a fleet that time grows, so that all together get at most 1,000 of them a second. */
+  private static final long QUIET_NANOS_A_SUBSCRIBER = 1_000_000;
 
   /** The size of a reply that cannot wait for the turn of the changes that go with it. */
   private static final int SMALL_BYTES = 1000;
