@@ -5,6 +5,9 @@ import static interisland.simulation.World.MINUTE;
 import static interisland.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import interisland.dtn.stream.Transport;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dns.Name;
@@ -71,6 +74,28 @@ class FleetTest {
         .hasSameSizeAs(fast)
         .allMatch(ms -> ms < 1500);
     assertThat(fleet.await(fleet.sites, fleet::isCurrent, HOUR)).hasSameSizeAs(fleet.sites);
+  }
+
+  @Test
+  void theRepliesToAFleetEnterTheLogAFewAtATime() {
+    Fleet fleet = settled(130);
+    fleet.sites.forEach(site -> fleet.clients.ask(Fleet.gateway(site), Fleet.ON_DEMAND, 0));
+    fleet.await(fleet.sites, fleet.clients::isAnswered, MINUTE);
+    fleet.world.run(10 * SECOND);
+    Transport transport = fleet.leader().gateway().island().transport();
+    LongSupplier written =
+        () ->
+            fleet.sites.stream()
+                .map(site -> transport.unacknowledgedSince(site.name(), Transport.Channel.REPLY))
+                .filter(OptionalLong::isPresent)
+                .count();
+
+    fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
+    fleet.world.runUntil(() -> written.getAsLong() > 0, SECOND);
+    assertThat(written.getAsLong()).isBetween(1L, 64L);
+    fleet.world.run(300);
+
+    assertThat(written.getAsLong()).isEqualTo(130);
   }
 
   private static long bytesOfAJoinUnderOwnSuffix(int sites, int at, int seed) {
