@@ -62,6 +62,10 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     /** Rises with every change. */
     long version;
 
+    /** How many of those changes only removed a zone that had moved away. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long departures;
+
     /** Whether the island has ever been paused. */
     boolean restored;
 
@@ -124,6 +128,7 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
 
   private @Nullable Federation indexedFederation;
   private Deeds deeds = new Deeds(List.of());
+  private List<Name> held = List.of();
 
   /**
    * @param awaitsJoins whether a zone of this island might deny the names of a site that it has
@@ -146,6 +151,8 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
           @Override
           public void replaced(Name apex) {
             if (outdated.contains(apex) && ownZone(apex) == null) {
+              state.departures +=
+                  isOurs(apex) || all().stream().anyMatch(it -> it.isWithin(apex)) ? 0 : 1;
               current(apex);
             }
             if (local.has(apex) && ownZone(apex) == null) {
@@ -311,13 +318,20 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     return state.version;
   }
 
+  /** As {@link #version}, for the names that this island holds and so may list. */
+  public long listVersion() {
+    return state.version - state.departures;
+  }
+
+  /** Whether the name is among {@link #all}. */
+  public boolean isSuffix(Name name) {
+    return (deeds().at(name) != null || state.closed.on().contains(name)) && isOurs(name);
+  }
+
   /** The suffixes that this island holds, in order. */
   public List<Name> all() {
-    Stream<Name> held =
-        deeds().all().stream()
-            .filter(deed -> deed.holder().equals(replica.island()))
-            .map(Deed::suffix);
-    return Stream.concat(held, state.closed.on().stream().filter(this::isOurs))
+    var _ = deeds();
+    return Stream.concat(held.stream(), state.closed.on().stream().filter(this::isOurs))
         .distinct()
         .sorted()
         .toList();
@@ -328,13 +342,18 @@ public final class OwnSuffixes implements StateModule<SuffixCommand>, SerialGuar
     if (indexedFederation != federation.get()) {
       indexedFederation = federation.get();
       deeds = indexedFederation.deeds();
+      held =
+          deeds.all().stream()
+              .filter(deed -> deed.holder().equals(replica.island()))
+              .map(Deed::suffix)
+              .toList();
     }
     return deeds;
   }
 
   /** Refuses a name that is not among {@link #all}. */
   public void require(Name suffix) {
-    if (!all().contains(suffix)) {
+    if (!isSuffix(suffix)) {
       throw new Refusal(
           Refusal.Reason.NOT_FOUND,
           suffix + " is not among this island's suffixes, which are " + all());

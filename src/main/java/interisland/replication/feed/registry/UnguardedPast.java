@@ -32,7 +32,7 @@ record UnguardedPast(Context context, Registry registry) {
   private Stream<Name> followedZones() {
     return Stream.concat(
             registry.takeOwn().followers.zones().stream(),
-            registry.tenures.state.addedAs.keySet().stream())
+            registry.tenures.addedAs.all().keySet().stream())
         .filter(apex -> !registry.isHidden(apex));
   }
 
