@@ -91,7 +91,9 @@ class FleetTest {
                 .count();
 
     fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
-    fleet.world.runUntil(() -> written.getAsLong() > 0, SECOND);
+    for (int ms = 0; ms < SECOND && written.getAsLong() == 0; ms++) {
+      fleet.world.run(1);
+    }
     assertThat(written.getAsLong()).isBetween(1L, 64L);
     fleet.world.run(300);
 

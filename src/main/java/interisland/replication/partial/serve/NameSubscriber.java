@@ -189,6 +189,10 @@ public final class NameSubscriber {
     hadRequests = !asked.isEmpty() || !heldUp.isEmpty();
   }
 
+  boolean hadRequests() {
+    return hadRequests;
+  }
+
   /**
    * Whether the subscriber may need a reply. This hint is cheap enough for the leader to check for
    * thousands in every turn.
