@@ -27,7 +27,7 @@ final class Transmitter {
   private static final long CAPPED_POLL_MS = 2000;
 
   /** However many neighbours wait, they are polled about so many times a millisecond in all. */
-  private static final int POLLS_A_MS = 4;
+  private static final double POLLS_A_MS = 4;
 
   private static final long CROWDED_POLL_MS = 500;
 
@@ -38,7 +38,7 @@ final class Transmitter {
   private final Runnable recordSpending;
   private final Map<String, Pacer> pacers = new HashMap<>();
   private final Map<String, Batcher> batchers = new HashMap<>();
-  private long longestPollMs = POLL_MS;
+  private double longestPollMs = POLL_MS;
 
   Transmitter(
       LinkContext link,
