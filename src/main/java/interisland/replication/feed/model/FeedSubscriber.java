@@ -158,7 +158,7 @@ public final class FeedSubscriber {
     state.patterns = choice.patterns();
   }
 
-  public void flush(Store store, String origin) {
+  void flush(Store store, String origin) {
     long[] numbers = state.numbers();
     if (!Arrays.equals(numbers, savedNumbers)
         || !savedPatterns.equals(state.patterns)
