@@ -5,17 +5,17 @@ import static interisland.simulation.World.MINUTE;
 import static interisland.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import interisland.dtn.stream.Transport;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dns.Name;
-import interisland.dtn.stream.Transport;
 import interisland.node.admin.SiteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +60,7 @@ class FleetTest {
         .isLessThan(bytesOfAJoinUnderOwnSuffix(12, at, seed) + 50);
   }
 
-  /** So many are planned for, and rest, in several groups. */
+  /** So many are asked for room in several slices. */
   @Test
   void aLargeFleetKeepsUpWithAStreamOfUpdates() {
     Fleet fleet = new Fleet(270, 10, 1);

@@ -3,7 +3,6 @@ package interisland.replication.feed.publish;
 import static java.util.Objects.requireNonNull;
 
 import interisland.base.time.Loop;
-import interisland.base.time.Walk;
 import interisland.cluster.log.ReplicatedLog;
 import interisland.federation.plan.Plan;
 import interisland.replication.feed.model.Copies;
@@ -79,15 +78,11 @@ public final class FeedSender {
    */
   private static final long REST_MS = 250;
 
-  /** A fleet is planned for, and rests, in groups of at most so many. */
-  private static final int GROUP = 2 * MAX_ALIKE;
-
   /**
-   * A group's rest ends this long after the last one's, for each subscriber of that. A stream of
-   * changes then costs the state loop an even share of its time, and updates never wait for a whole
-   * fleet's messages.
+   * How much longer a fleet rests for each command that a message needs, so that a stream of
+   * changes leaves the state loop time for the updates themselves.
    */
-  private static final long TURN_NANOS = 1_000_000;
+  private static final long REST_A_COMMAND_MS = 24;
 
   private record Alike(Pipeline.Plan plan, List<FeedSubscriber> subscribers) {}
 
@@ -117,6 +112,7 @@ public final class FeedSender {
   /** A sequence of an own zone at which a full segment has ended. */
   private record Seam(long id, long sequence) {}
 
+  private static final int ASKED_AT_ONCE = 2 * MAX_ALIKE;
   private static final int MAX_TURNS_PASSED_OVER = 4;
   private static final int MAX_SEAMS = 4096;
 
@@ -139,11 +135,8 @@ public final class FeedSender {
    */
   private final Set<Pipeline> resting = new HashSet<>();
 
-  /** The group whose rest ends last, and when it does. It is empty once that has ended. */
-  private List<FeedSubscriber> lastGroup = new ArrayList<>();
-
-  private long lastGroupsEnd;
-  private final Walk walk;
+  /** By island, the room in the quick lane that was just found, until a round has used it. */
+  private Map<String, Long> knownRooms = new HashMap<>();
 
   public FeedSender(
       Context context,
@@ -157,8 +150,6 @@ public final class FeedSender {
     this.context = context;
     this.copyMaker = copyMaker;
     encodings = new Encodings(context);
-    walk = new Walk(GROUP, context.replica().loop());
-    lastGroupsEnd = context.replica().loop().nanos();
   }
 
   /**
@@ -175,23 +166,19 @@ public final class FeedSender {
    */
   private void pumpAfter(Feed feed, List<FeedSubscriber> sent) {
     pump(
-        feed, feed.subscribers.size() <= GROUP ? feed.subscribers.values() : remaining(feed, sent));
-  }
-
-  private static List<FeedSubscriber> remaining(Feed feed, List<FeedSubscriber> subscribers) {
-    return subscribers.stream()
-        .filter(each -> each.equals(feed.subscribers.get(each.island)))
-        .toList();
-  }
-
-  /** A list that is partly taken matches no heartbeat. */
-  private boolean maySend(Feed feed) {
-    return !feed.incoming.isUnderWay()
-        && !(feed.own && (context.suffixes().isSilent() || feed.deeds.get() == null));
+        feed,
+        feed.subscribers.size() <= 2 * MAX_ALIKE
+            ? feed.subscribers.values()
+            : sent.stream()
+                .filter(each -> each.equals(feed.subscribers.get(each.island)))
+                .toList());
   }
 
   private void pump(Feed feed, Collection<FeedSubscriber> subscribers) {
-    if (!maySend(feed)) {
+    if (feed.incoming.isUnderWay()) {
+      return; // a list that is partly taken matches no heartbeat
+    }
+    if (feed.own && (context.suffixes().isSilent() || feed.deeds.get() == null)) {
       return;
     }
     if (turnstile.hasQueue()) {
@@ -205,39 +192,12 @@ public final class FeedSender {
     waiting.stream()
         .filter(subscriber -> !feed.own && feed.listed() && subscriber.state.epoch == feed.epoch())
         .forEach(subscriber -> agenda.lacks(subscriber.island, feed.origin));
-    if (!feed.own || waiting.size() <= GROUP) {
-      planRounds(feed, waiting);
-    } else if (!walk.isUnderWay()) {
-      walk.start(waiting, this::planGroup);
-    }
-  }
-
-  /** Anything may have changed since the walk began. */
-  private void planGroup(List<FeedSubscriber> group) {
-    Feed own = registry.get().takeOwn();
-    if (maySend(own)) {
-      List<FeedSubscriber> waiting = new ArrayList<>(remaining(own, group));
-      waiting.removeIf(subscriber -> !isDue(own, subscriber));
-      planRounds(own, waiting);
-    }
-  }
-
-  private void planRounds(Feed feed, List<FeedSubscriber> waiting) {
-    List<FeedSubscriber> awake =
-        waiting.stream().filter(each -> !resting.contains(each.pipeline)).toList();
-    try {
-      planWhileDue(feed, waiting);
-    } finally {
-      timeRest(awake.stream().filter(each -> resting.contains(each.pipeline)).toList());
-    }
-  }
-
-  private void planWhileDue(Feed feed, List<FeedSubscriber> waiting) {
     while (!waiting.isEmpty() && context.replica().log().role() == ReplicatedLog.Role.LEADER) {
       Plan contacts = context.directory().routes().plan();
       Round round =
           new Round(
               context.transport(),
+              knownRooms,
               List.copyOf(waiting),
               island -> contacts.isLeafOf(island, context.island()));
       waiting.removeIf(subscriber -> !hasRoom(feed, round, subscriber));
@@ -468,31 +428,47 @@ public final class FeedSender {
       return null;
     }
     if (feed.own && toHeads && left == 0 && owedCopies.isEmpty()) {
-      resting.add(pipeline);
+      rest(pipeline);
     }
     return write(feed, stretches, !toHeads || left > 0, false);
   }
 
-  /** A group's rests end together, so that those that are current go on sharing their messages. */
-  private void timeRest(List<FeedSubscriber> begun) {
-    if (!begun.isEmpty() && (lastGroup.isEmpty() || lastGroup.size() + begun.size() > GROUP)) {
+  /** All rests end together, so that subscribers that are current go on sharing their messages. */
+  private void rest(Pipeline pipeline) {
+    if (resting.isEmpty()) {
       Loop loop = context.replica().loop();
-      long now = loop.nanos();
-      long nanos =
-          Math.max(REST_MS * 1_000_000, lastGroupsEnd - now + lastGroup.size() * TURN_NANOS);
-      List<FeedSubscriber> group = new ArrayList<>();
-      lastGroup = group;
-      lastGroupsEnd = now + nanos;
-      loop.schedule(nanos / 1_000_000, () -> endRest(group));
+      loop.schedule(
+          REST_MS,
+          () -> loop.schedule(resting.size() / MAX_ALIKE * REST_A_COMMAND_MS, this::endRests));
     }
-    lastGroup.addAll(begun);
+    resting.add(pipeline);
   }
 
-  private void endRest(List<FeedSubscriber> group) {
-    List<FeedSubscriber> rested = List.copyOf(group);
-    group.clear();
-    rested.forEach(each -> resting.remove(each.pipeline));
-    pumpAfter(registry.get().takeOwn(), rested);
+  private void endRests() {
+    endRests(registry.get().takeOwn().subscribers.values().stream().toList(), new HashMap<>());
+  }
+
+  /**
+   * Asking for a fleet's room is most of a round's planning. So that is done first, a few
+   * subscribers at a time, and updates pass between them.
+   */
+  private void endRests(List<FeedSubscriber> unasked, Map<String, Long> rooms) {
+    if (unasked.size() <= ASKED_AT_ONCE) {
+      resting.clear();
+      knownRooms = rooms;
+      pump(registry.get().takeOwn());
+      knownRooms = new HashMap<>();
+      return;
+    }
+    for (FeedSubscriber each : unasked.subList(0, ASKED_AT_ONCE)) {
+      if (resting.contains(each.pipeline) && !each.due.isEmpty()) {
+        rooms.put(each.island, context.transport().room(each.island, SessionStream.QUICK.channel));
+      }
+    }
+    context
+        .replica()
+        .loop()
+        .execute(() -> endRests(unasked.subList(ASKED_AT_ONCE, unasked.size()), rooms));
   }
 
   /** A zone's next transactions. A forwarder can stop only where the origin signed a head. */

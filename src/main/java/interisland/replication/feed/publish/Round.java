@@ -17,14 +17,21 @@ import java.util.stream.Collectors;
  */
 final class Round {
   private final Transport transport;
+  private final Map<String, Long> knownRooms;
   private final Predicate<String> isAlone;
   private final List<FeedSubscriber> waiting;
   private final Map<SessionStream, Set<String>> waysWithRoom = new EnumMap<>(SessionStream.class);
 
   /**
+   * @param knownRooms spare a question about the quick lane, and are taken out as they do
    * @param isAlone tests whether no other island can share an island's way
    */
-  Round(Transport transport, List<FeedSubscriber> waiting, Predicate<String> isAlone) {
+  Round(
+      Transport transport,
+      Map<String, Long> knownRooms,
+      List<FeedSubscriber> waiting,
+      Predicate<String> isAlone) {
+    this.knownRooms = knownRooms;
     this.isAlone = isAlone;
     this.transport = transport;
     this.waiting = waiting;
@@ -42,8 +49,10 @@ final class Round {
   }
 
   private boolean hasOwnRoom(FeedSubscriber subscriber, SessionStream lane) {
+    Long known = lane == SessionStream.QUICK ? knownRooms.remove(subscriber.island) : null;
     return !subscriber.pipeline.isFull()
-        && transport.room(subscriber.island, lane.channel) > subscriber.pipeline.bytes();
+        && (known != null ? known : transport.room(subscriber.island, lane.channel))
+            > subscriber.pipeline.bytes();
   }
 
   private Set<String> findWays(SessionStream lane) {
