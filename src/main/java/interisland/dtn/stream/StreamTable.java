@@ -53,10 +53,6 @@ final class StreamTable {
     selections.forEach(selection -> selection.putAll(all));
   }
 
-  int unsaved() {
-    return changed.size();
-  }
-
   void flush() {
     for (PeerStreams them : changed.values()) {
       replica.store().put(key(RECORDS, them).toBytes(), StreamRow.write(them));

@@ -51,7 +51,6 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   /** About 1.3 GB on one channel: twice what 2 Mbit/s holds in the longest round trip to Mars. */
   private static final long MAX_UNACKNOWLEDGED = StreamState.MAX_AHEAD / 2;
 
-  private static final int MANY_UNSAVED = 64;
   private static final long ROLE_POLL_MS = 100;
   private static final long ALARM_POLL_MS = 10_000;
   private static final byte[] SENDER = Keyspace.POST.key(6).toBytes();
@@ -456,16 +455,6 @@ public final class StreamTransport implements Transport, StateModule<TransportCo
   public void setBack(SetBack step) {
     for (PeerStreams them : List.copyOf(correspondents.all())) {
       correspondents.change(them.island).timeliness.setBack(step.byMs());
-    }
-  }
-
-  /**
-   * A fleet's rows are saved as they change, or the next flush would hold the loop for them all.
-   */
-  @Override
-  public void finishEntry() {
-    if (correspondents.unsaved() + custody.unsaved() >= MANY_UNSAVED) {
-      flush();
     }
   }
 

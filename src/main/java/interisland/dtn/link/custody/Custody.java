@@ -120,11 +120,6 @@ public final class Custody {
     changed.clear();
   }
 
-  /** How many rows the next {@link #flush} will write. */
-  public int unsaved() {
-    return changed.size();
-  }
-
   private void save(CustodyQueue lane) {
     store.put(key(SHELVES, lane).toBytes(), Cbor.encode(shelf(lane)));
   }
