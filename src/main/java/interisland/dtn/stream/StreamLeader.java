@@ -8,9 +8,7 @@ import interisland.dtn.link.Link;
 import interisland.dtn.link.custody.Custody;
 import interisland.dtn.link.custody.CustodyQueue;
 import interisland.dtn.link.routing.Topology;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +24,8 @@ final class StreamLeader {
   private static final long ACK_REAL_MS = 500;
   private static final long REMINDER_REAL_MS = 500;
 
-  /** The timers of so many islands are looked at in a turn, or of this part of a larger fleet. */
-  private static final int CHECKED_A_TURN = 128;
-
-  private static final int MOST_TURNS = 16;
+  /** With many islands, the timers are looked at a millisecond less often for each, up to this. */
+  private static final long MAX_REMINDER_REAL_MS = 1800;
 
   /** Reminders last as long as the streams that they watch, which an epoch replaces. */
   private record Watch(List<PeerStreams.Streams> streams, List<RetransmitTimer> reminders) {}
@@ -45,9 +41,7 @@ final class StreamLeader {
   private final LeaderTask resends;
   private final Map<String, AckPace> paces = new HashMap<>();
   private final Map<String, Watch> watches = new HashMap<>();
-  private final Deque<PeerStreams> unchecked = new ArrayDeque<>();
   private final ClockSteps steps;
-  private int checkedATurn;
   private long remindedAt;
 
   StreamLeader(
@@ -73,13 +67,9 @@ final class StreamLeader {
   void lead() {
     deliveries.lead();
     acks.lead();
-    if (unchecked.isEmpty()
-        && replica.loop().nanos() - remindedAt >= REMINDER_REAL_MS * 1_000_000) {
+    if (replica.loop().nanos() - remindedAt
+        >= Math.max(REMINDER_REAL_MS, Math.min(MAX_REMINDER_REAL_MS, watches.size())) * 1_000_000) {
       remindedAt = replica.loop().nanos();
-      unchecked.addAll(correspondents.awaited());
-      checkedATurn = Math.max(CHECKED_A_TURN, Math.ceilDiv(unchecked.size(), MOST_TURNS));
-      resends.lead();
-    } else if (!unchecked.isEmpty()) {
       resends.lead();
     }
   }
@@ -136,11 +126,7 @@ final class StreamLeader {
     }
     AckForecast outlook =
         new AckForecast(topology.get().routes(), custody.silent(), link.failedLinks());
-    for (int left = checkedATurn; left > 0 && !unchecked.isEmpty(); left--, unchecked.remove()) {
-      PeerStreams them = unchecked.element();
-      if (them.unacknowledged() == 0) {
-        continue;
-      }
+    for (PeerStreams them : correspondents.awaited()) {
       long lateMs = link.lateMs(them.island);
       boolean held = link.isHeldFurtherOn(them.island);
       for (RetransmitTimer reminder : reminders(them)) {
