@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import interisland.base.store.Keyspace;
 import interisland.base.store.Store;
 import interisland.dns.Name;
+import interisland.dtn.stream.Transport;
 import interisland.node.admin.SiteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,30 @@ class FleetTest {
         .hasSameSizeAs(fast)
         .allMatch(ms -> ms < 1500);
     assertThat(fleet.await(fleet.sites, fleet::isCurrent, HOUR)).hasSameSizeAs(fleet.sites);
+  }
+
+  @Test
+  void theRepliesToAFleetEnterTheLogAFewAtATime() {
+    Fleet fleet = settled(130);
+    fleet.sites.forEach(site -> fleet.clients.ask(Fleet.gateway(site), Fleet.ON_DEMAND, 0));
+    fleet.await(fleet.sites, fleet.clients::isAnswered, MINUTE);
+    fleet.world.run(10 * SECOND);
+    Transport transport = fleet.leader().gateway().island().transport();
+    LongSupplier written =
+        () ->
+            fleet.sites.stream()
+                .map(site -> transport.unacknowledgedSince(site.name(), Transport.Channel.REPLY))
+                .filter(OptionalLong::isPresent)
+                .count();
+
+    fleet.edit(fleet.leader(), Fleet.ON_DEMAND, 1);
+    for (int ms = 0; ms < SECOND && written.getAsLong() == 0; ms++) {
+      fleet.world.run(1);
+    }
+    assertThat(written.getAsLong()).isBetween(1L, 64L);
+    fleet.world.run(300);
+
+    assertThat(written.getAsLong()).isEqualTo(130);
   }
 
   private static long bytesOfAJoinUnderOwnSuffix(int sites, int at, int seed) {
