@@ -268,6 +268,13 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [truthful-dashboard](truthful-dashboard.md) | which heartbeat ends an outage, and when a quiet site is behind |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the worst day beside its limit, and what the gateways do meanwhile |
 | [time-of-0.7](time-of-0.7.md) | the same table for 0.7, beside 0.6 |
+| [cost-of-the-workers](cost-of-the-workers.md) | why the workers of 0.7 seemed to use 8% more CPU |
+| [cold-frames](cold-frames.md) | a cold gateway by AF_XDP, and whole days beside NSD and Knot |
+| [costs-at-four-times-the-size](costs-at-four-times-the-size.md) | which orders cost more than their size |
+| [moves-of-many-zones](moves-of-many-zones.md) | a move that costs nothing for the other zones |
+| [fleet-to-its-end](fleet-to-its-end.md) | a day of 2,000 sites, and what holds up an update |
+| [wrong-answers-left](wrong-answers-left.md) | the wrong answers that have no fix yet, and why |
+| [figures-of-0.8](figures-of-0.8.md) | every run behind the figures of 0.8, and what stands in the way |
 | [history-checker](history-checker.md) | checking the promises on real processes |
 | [lab](lab.md) | the lab's clock, emulator, ports and start-up |
 | [benchmark](benchmark.md) | the design of the worst-day benchmark |

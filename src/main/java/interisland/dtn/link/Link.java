@@ -499,7 +499,7 @@ public final class Link {
                 new HopReceiver(
                     name,
                     this::arrived,
-                    () -> isFullFor(name),
+                    keeper::isFull,
                     flow -> admission().takesShared(flow, name, node.clock().now()),
                     memory),
                 newSender(name),
@@ -527,18 +527,7 @@ public final class Link {
     long now = node.clock().now();
     List<Flow> refused = admission().refused(packet, arrival.neighbour(), now);
     refused.forEach(flow -> neighbour(arrival.neighbour()).receiver.refused(flow, now));
-    if (!refused.isEmpty() && !topology.federation().isIsland(topology.self())) {
-      neighbour(arrival.neighbour()).refusedAsRelay(topology, now);
-    }
-    return refused.isEmpty() && !shuns(arrival.neighbour()) && keeper.arrived(arrival);
-  }
-
-  private boolean isFullFor(String name) {
-    return keeper.isFull() || shuns(name);
-  }
-
-  private boolean shuns(String name) {
-    return keeper.room() != DiskRoom.AMPLE && neighbour(name).isShunned(node.clock().now());
+    return refused.isEmpty() && keeper.arrived(arrival);
   }
 
   private Admission admission() {

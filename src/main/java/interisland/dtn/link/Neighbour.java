@@ -38,7 +38,6 @@ final class Neighbour {
   final Keepalive keepalive = new Keepalive();
 
   final Ways ways = new Ways();
-  final OldSender age = new OldSender();
   final BlindAim aim = new BlindAim();
 
   /** The link that was last sent by, if there are several. */
@@ -105,16 +104,9 @@ final class Neighbour {
       case Frame.Report report -> sender.report(report, timing, now);
       case Frame.Probe(boolean answer) when answer -> sender.answered(Set.of(), timing, now);
       case Frame.NoRoom(List<Flow> flows) -> sender.answered(Set.copyOf(flows), timing, now);
-      case Frame.Heeding(boolean answer) when answer -> age.forgive();
-      case Frame.Heeding _ -> owe(new Frame.Heeding(true));
       case Frame.Acceptance(int run) -> sender.accepted(run, timing, now);
       case Frame.Ration _, Frame.Echo _ -> {} // these concern the link's routes
-      case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> {
-        receiver.probed();
-        if (isShunned(now)) {
-          owe(new Frame.Heeding(false)); // it may have been upgraded, or its answers lost
-        }
-      }
+      case Frame.Probe _, Frame.Invitation _, Frame.Summons _ -> receiver.probed();
       case Frame.SizeProbe(int probed) -> owe(new Frame.SizeAnswer(probed));
       case Frame.SizeAnswer answer when answer.equals(OwnFault.TRIAL_ANSWER) -> {}
       case Frame.SizeAnswer answer when answer.equals(Ways.TRIAL_ANSWER) -> timing.takePlannedWay();
@@ -126,20 +118,6 @@ final class Neighbour {
       case Frame.Batch batch -> batch.frames().forEach(each -> receive(each, tag, 0, now));
       case Frame.Query _ -> outages.asked(name);
     }
-  }
-
-  /** A relay has turned one of its packets away. */
-  void refusedAsRelay(Topology topology, long now) {
-    if (!timing.isOneWay()
-        && age.refused(
-            now, timing.roundTrip(), () -> OldSender.hasOtherWays(topology, name, now))) {
-      owe(new Frame.Heeding(false));
-    }
-  }
-
-  /** See {@link OldSender}. */
-  boolean isShunned(long now) {
-    return age.isShunned(now, timing.roundTrip());
   }
 
   /** Queues an answer, in place of the last of its kind. */

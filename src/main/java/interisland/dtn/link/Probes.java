@@ -1,6 +1,5 @@
 package interisland.dtn.link;
 
-import interisland.base.store.DiskRoom;
 import interisland.dtn.link.custody.Custody;
 import interisland.dtn.link.frame.Frame;
 import interisland.dtn.link.pacing.Pacer;
@@ -70,9 +69,7 @@ final class Probes implements LinkChoice.Outlet {
       ownFault.trialAnswered(neighbour.name, now);
       neighbour.sender.probeNow();
     }
-    if ((frame instanceof Frame.Invitation || frame instanceof Frame.Summons)
-        && !keeper.isFull()
-        && (keeper.room() == DiskRoom.AMPLE || !neighbour.isShunned(now))) {
+    if ((frame instanceof Frame.Invitation || frame instanceof Frame.Summons) && !keeper.isFull()) {
       // The way that we use may be the one that has failed.
       Ways.all(link.topology(), neighbour.name, now)
           .forEach(way -> sendAside(neighbour, way, new Frame.Probe(true), now));

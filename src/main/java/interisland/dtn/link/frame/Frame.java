@@ -127,9 +127,6 @@ public sealed interface Frame {
    */
   record NoRoom(List<Flow> flows) implements Frame {}
 
-  /** Asks whether the receiver reads {@link NoRoom}, or says that the sender does. */
-  record Heeding(boolean answer) implements Frame {}
-
   /** For so long, a cap on the way on to that node has only its share for misses left. */
   record Ration(long destination, long forMs) implements Frame {}
 
@@ -225,7 +222,6 @@ public sealed interface Frame {
         out.u8(HEAD | 4).u8(2).varint(flows.size());
         flows.forEach(flow -> out.varint(flow.destination()).u8(flow.priority()));
       }
-      case Heeding(boolean answer) -> out.u8(HEAD | 15).u8(answer ? 6 : 5).u64(0);
       case Ration(long destination, long forMs) ->
           out.u8(HEAD | 15).u8(2).u64(destination).varint(forMs);
       case Echo(String via, long sentAt, boolean answer) ->
@@ -326,10 +322,6 @@ public sealed interface Frame {
       case 3, 4 -> {
         long sentAt = in.u64();
         yield new Echo(in.text(), sentAt, kind == 4);
-      }
-      case 5, 6 -> {
-        in.skip(Long.BYTES); // a shorter frame of this kind would be ignored
-        yield new Heeding(kind == 6);
       }
       default -> null;
     };

@@ -111,7 +111,6 @@ class CodeTest {
               Frame.Summons _,
               Frame.Acceptance _,
               Frame.NoRoom _,
-              Frame.Heeding _,
               Frame.Ration _,
               Frame.Echo _,
               Frame.News _,
