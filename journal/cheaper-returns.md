@@ -10,7 +10,7 @@ The guest was shared. The same warm-up took 130 to 440 ms of CPU from one start 
 
 ## Where a return goes
 
-Milliseconds of CPU until the gateway answers from its own view.
+Milliseconds of CPU until the gateway answers from its own view. The worst day's columns are single runs, and the later one is among the best.
 
 | thread | the worst day, two cores: before | after | kills in turn, one core: before, under a profiler | after, without |
 |---|---|---|---|---|
@@ -37,7 +37,7 @@ Milliseconds of CPU until the gateway answers from its own view.
 | The start-up cache stays at its address, and no thread replays profiles | 8,000 page faults, and a thread with nothing to do | About 70 ms. The classes' addresses are no longer random. |
 | Reflection generates no classes; Jetty starts no JMX; effects stay in their message | 50 to 120 ms each | Not timed apart. |
 | A chunk of a checkpoint is left to the raft loop's thread | At ten times the size, the thread that decrypts was the limit of a refill. | That thread takes 940 ms for 370 MiB, not 1,340. At that size the pace is the limit, so the copy was no quicker. |
-| One search for routes in a batch of misses | It was a third of a cold ticket loop's work. | See the runs below. |
+| One search for routes in a batch of misses | It was a third of a cold ticket loop's work. | A cold island's first tickets took 0.5, 0.9 and 1.4 s, against 1.4 and 1.7. |
 
 ### The wait
 
@@ -68,9 +68,26 @@ Generated code would have both gains, but most stored records are private to the
 | The optimising compiler first while zones load (3e6e0362) | A load by itself took 1.2 s, not 1.65. A whole return gained nothing. |
 | Loaders of ordinary priority | Between two loaders and one. |
 
+## The last runs
+
+These ran on seven cores of a guest whose load was 30 to 64, so they are not those of an idle machine. The later build also has [the pace of the slowest](pace-of-the-slowest.md).
+
+| | before | after |
+|---|---|---|
+| the worst day's return, in turn, s | 5.6, 4.6, 6.8 | 4.3, 4.7, 4.2 |
+| its CPU, s; and its main thread's, which shows how slow the guest was | 9.9, 8.0, 12.7; 0.87, 0.63, 1.27 | 7.7, 8.2, 7.2; 0.54, 0.79, 0.60 |
+| kills in turn: late in the worst judged 10 s, % | 22 | **3.6**, 0.18, and 1.03 with no verdict |
+| the same: late in the first 10 s, % | 1.5 | 0.52, **3.3**, **3.2** |
+| `cold_gateways_miss_lookups` | | **1.01% late, and 124 refused** |
+
+**All three targets are missed.** At an equal speed of the guest, a return is only a tenth to a fifth quicker, so the gains above do not add up: each was taken from a few noisy runs. Nothing was run at ten times the size.
+
 ## What stands in the way
 
-The worst day's gateway has missed 2.4 million edits. Both its cores are full from the first second, with 6.7 s of work, so 3 s needs another fifth removed, and no part is that large.
+**A cold start.** The first lookups set off a storm of retries in some runs and not in others, and it ends within a second. The refusals come from misses.
+The cold ticket loop gets a sixth of the core, so the first tickets take about a second. Each retry of a miss counts among the 2,048 that may wait, and the rest get SERVFAIL. Counting a miss once, however often it is repeated, has not been tried.
+
+**A return.** The worst day's gateway has missed 2.4 million edits. Both its cores are full from the first second, with about 7 s of work, so 3 s needs another quarter removed, and no part is that large.
 
 - The redo is about 0.6 µs an entry, mostly cache misses and the repacking of shards that fill up.
 - The kernel takes 1.6 s, much of it for fresh pages: 500 MB of memory, and the files of history and effects.
