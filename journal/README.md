@@ -76,6 +76,7 @@ were written. [The manual](../README.md#manual) describes it as it is.
 | [slow-gateways](slow-gateways.md) | a slow disk, an unread log, a lack of CPU or a lossy path, and certificates between gateways |
 | [floating-addresses](floating-addresses.md) | moving an address within 0.2 s, and a planned stop |
 | [returns-on-one-core](returns-on-one-core.md) | why kills in turn made lookups late, and where a return's time goes |
+| [cheaper-returns](cheaper-returns.md) | the work that was taken out of a return, and what is left |
 | [refused-lookups](refused-lookups.md) | local lookups that were refused for a flood of misses, for loss, or with no fault |
 | [overload-of-0.7](overload-of-0.7.md) | what three gateways do at and past their capacity |
 | [pace-of-the-slowest](pace-of-the-slowest.md) | why updates, drains and floods wait for a gateway that trails |
