@@ -173,9 +173,9 @@ Three independent readings took the changes, each for about half an hour, and tr
 - **Tried, and failed or undone:** W2, W3, M17, H12, the sender at 0.7, and the day of SERVFAIL after an override. W13 and M10 each have a fix of one line that was not kept. [The wrong answers that are left](wrong-answers-left.md) has the reasons.
 - **Argued, with nothing built:** D3, D4, L3 to L6, W4, W5, W11, W14 and W16. W15 had no new try. L3 to L6, KO90's second case and the fleet's `unknown-party` have no test.
 - **Mended in part:** the killed client, the fast clock, H11, D1, D5, J13 and L7. No run had a real limit of memory.
-- **Tests that were not seen to fail** without their change: those of the pace, of TCP's room and of the refusals by address, those of the three growing costs, `ZoneLimitTest`, `BorrowedHeapTest`, `ProxyTest`, and the new line of `LatePapersTest`. Their scripts or seeds were.
+- **Tests that were not seen to fail** without their change: those of the three growing costs, `ZoneLimitTest`, `BorrowedHeapTest` and `ProxyTest`. Their scripts were. The test of a drain's pace passed without its change at first, and was made stricter.
 - **D9** passed once, but at a capacity that its script measured too low. Its first form was not restored.
-- **A possible slowdown is open.** `bench/update-load --rates 8000` was behind 0.7 in 7 pairs of 8 on a busy machine, about 3,800 against 5,100. `bench/bulk --jobs held` took 13 to 20% more CPU in one run.
+- **A possible slowdown is open.** `bench/update-load --rates 8000` was behind 0.7 in 11 pairs of 14 on a busy machine, and twice fell to about 100 a second. But whichever build ran first won 13 of them. `bench/bulk --jobs held` took 13 to 20% more CPU in one run.
 - No real move added all of 50,000 zones. A long `plan replace`, `--replace-keys` for many parties and 10,000 overrides were not timed.
 
 ### Leads that nobody has followed

@@ -125,13 +125,17 @@ final class MovedSerials {
   }
 
   /**
-   * Whether the holder has only moved the serial on: to the next, or further if it was restored. No
-   * update repeats an address.
+   * Whether the serial has only moved on: to the next, or further if an island that has held the
+   * zone since the old version was restored. No update repeats an address.
    */
   private boolean isLeap(Zone old, Zone zone) {
     int step = Serials.of(requireNonNull(zone.soa())) - Serials.of(requireNonNull(old.soa()));
-    return (step == 1 || restored.contains(zones.world.site(zone.info().origin())))
-        && hasRecordsOf(old, zone);
+    boolean raised =
+        restored.contains(zones.world.site(zone.info().origin()))
+            || restored.stream()
+                .map(stays::get)
+                .anyMatch(stay -> stay != null && stay.first >= old.head().sequence());
+    return (step == 1 || raised) && hasRecordsOf(old, zone);
   }
 
   private static boolean hasRecordsOf(Zone old, Zone zone) {

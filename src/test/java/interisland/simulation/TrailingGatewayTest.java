@@ -141,7 +141,7 @@ class TrailingGatewayTest {
     world.run(50);
     long held = sequence();
 
-    world.run(500);
+    world.run(1900);
     assertThat(sequence()).isEqualTo(held);
 
     world.run(3000);
