@@ -39,12 +39,12 @@ The writes agree within 8%. The last two rows may be slower, but one run on that
 
 `bench/update-load` at 8,000 a second, which is more than a cold core can take, gave these updates on time each second. The runs with a star had a profiler.
 
-| | | | | | | | | |
-|---|---|---|---|---|---|---|---|---|
-| 0.7 | 5,516 | 6,181 | 6,269 | 3,973* | 5,223 | 4,300 | 5,066 | 1,986* |
-| 0.8 | 2,932 | 5,812 | 4,606 | 2,546* | 3,163 | 1,839 | 4,429 | 4,453* |
+| ran first | 0.7 | 0.8 |
+|---|---|---|
+| 0.7, in ten pairs | 5,516, 6,181, 6,269, 3,973*, 5,223, 4,300, 5,066, 4,150, 5,039, 1,516 | 2,932, 5,812, 4,606, 2,546*, 3,163, 1,839, 4,429, 2,401, 4,051, 118 |
+| 0.8, in four pairs | 1,986*, 4,240, 1,249, 2,963 | 4,453*, 65, 3,280, 4,700 |
 
-So 0.8 was behind in seven pairs of eight, but each build varied threefold. At 2,000 a second they were equal. At 3,000, two profiled runs of each took 32.6 and 30.9 s of CPU, and no method stood out.
+So 0.8 was behind in eleven pairs of fourteen, but the build that ran first won thirteen. The order is mixed up with the build. At 2,000 a second they were equal. At 3,000, two profiled runs of each took 32.6 and 30.9 s of CPU, and no method stood out.
 The wrong guess was the flag `C1MaxInlineSize`: with its default, 0.8 gave 3,972, 2,557 and 2,292. The question is open, and needs an idle machine.
 
 `bench/interfaces` had one core for each node. A million lookups by TCP went at 148,000 and 62,000 a second in one pair. In another, their threads took 3.9 and 3.6 s of CPU, so the first was probably noise. Its other tests gave no figures.
