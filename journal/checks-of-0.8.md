@@ -147,6 +147,7 @@ Three independent readings took the changes, each for about half an hour, and tr
 |---|---|
 | `GuardsIT`, `SmallMachineIT` | The index of parties refused a posted plan, which has none. It was mended. |
 | `SimulationTest`, seed 122 | [The alarm for a kept copy](bugs/kept-copy-is-said-to-go.md) was wrong. Seeds 12, 74, 97, 7022 and 8023 failed alike on other builds, and were not replayed with the mend. |
+| `SimulationTest`, seed 63 | The check was wrong: see `isLeap` below. |
 
 ### Checks that were changed
 
@@ -156,7 +157,8 @@ Three independent readings took the changes, each for about half an hour, and tr
 | `FailoverTest.aRestartedNodeThatOnlyTrails…` | It lost its check of passing. That is back, for a node that stands aside. | looser; not read since |
 | `TicketJournalTest.theLeaderKnows…`, `TicketsTest.roundsAreLarger…` | Their bursts are now held back as floods, so they come at an ordinary rate, or after a pause. | The first **no longer covers a burst**. The second is as strict. |
 | `WaitingMissesTest` | A flooding address is told 16 more times. | as strict |
-| the simulation's `Move` | Its operator forces a removal when the corrected alarm asks for that. | **not read** |
+| the simulation's `Move` | Its operator forces a removal when the corrected alarm asks for that. The old one waited for a copy that is kept on purpose. | The old one was wrong. **Looser:** it trusts the product's verdict. It now does so only after a restore, but carries no updates over. |
+| `MovedSerials.isLeap` | In seed 63 a zone passed unchanged through a restored island, which raised its serial. A subscriber went from the serial before to the one after. The check allowed that only of the last holder. | The old one was wrong, and the new one hides no change. The raised serial itself is never seen, which P4 does not mention. |
 | the simulation's `Convergence` | A seed fails if any gateway holds bulk work back for good. It has not been seen to fail. | not read |
 | `HttpPortIT`, `SilentConnectionTest`, `ResentUpdateTest`, `KeptUpdatesIT`, `OutsideTest.otherIslandsKeep…`, `MovedSerials`, `UpdaterTest` | The looser checks of the first pass are strict again. `MovedSerials` then found [a real skip](bugs/removal-ends-the-takers-own-tail.md). | as strict or stricter |
 | `OutsideTest.aNameThatMovedToItsEndedOverride…` | It does not judge Mars during the override's TTL, and still accepts a day of SERVFAIL. | **looser** |

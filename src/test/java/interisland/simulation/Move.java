@@ -240,11 +240,10 @@ final class Move implements Story {
       }
       // Otherwise only a restore can bring a suffix back without its zone, and an island that has
       // forgotten its deed cannot tell what that named.
-      // Nor can the new island always check its file, and the alarm then asks for force too.
+      // A restore can also make the new island begin with another version.
       boolean forced =
-          (holds && zones.hasRestored())
-              || island.feeds().isUnpromised(apex)
-              || island.feeds().isUnchecked(apex);
+          (zones.hasRestored() && (holds || island.feeds().isUnchecked(apex)))
+              || island.feeds().isUnpromised(apex);
       return Optional.of(
           () ->
               zones.order(
