@@ -7,7 +7,7 @@ The slow gateway was then behind by all of its lag. It can pass 10,000 to 25,000
 
 Nothing paced the log by that gateway either. A drain went at the leader's pace, and tickets at a majority's.
 
-Every figure here is from three gateways of one core, on eight cores of a busy Xeon guest, in single runs. We logged each entry's lag and time at each gateway, each fold, and each thread's CPU and wait for a core.
+[The runs on an idle machine](figures-of-0.8.md#at-the-limits-of-load-and-size) are apart. Every figure here is from three gateways of one core, on eight cores of a busy Xeon guest, in single runs. We logged each entry's lag and time at each gateway, each fold, and each thread's CPU and wait for a core.
 
 ## Where the time went
 
