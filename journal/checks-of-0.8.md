@@ -139,7 +139,7 @@ Three independent readings took the changes, each for about half an hour, and tr
 - M18, the old waiver, the split after a set-back, KO90's first case, M7, M15, M16 and the taker's own tail have only Java tests.
 - The late mends of the first pass.
 
-`crashes.txt` passed whole on a9d8a9de7, 21 of 21. It and `loss.txt` were not run again after this pass, and `checks/mended` has still not run whole. About 350 fresh seeds ran, on several builds.
+`crashes.txt` passed whole on a9d8a9de7, 21 of 21. It was not run again after this pass. `loss.txt` passed whole on ec51c6dde, 47 of 47. But `checks/mended` has still not run whole. About 350 fresh seeds ran, on several builds.
 
 ### Tests that failed once
 
